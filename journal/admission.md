@@ -1,5 +1,7 @@
 # One way through a gateway
 
+The fence that is described here has been replaced by [one that waits](fence-that-waits.md). Order and doubt are as they were.
+
 ## The problem
 
 A command went through a gateway in a line, a bundle or a span, and each of the three kept order, deadlines and doubt by itself. Independent tests found six wrong answers there, and a review found their common causes.

@@ -4,7 +4,7 @@
 
 **The cause.** A whole pipeline entered the fence at once. Other commands waited for all of it, and after a second had the rest refused.
 
-**The fix.** A write that waits for its own connection stays outside the fence until it is next to be sent. Its caller's socket is asked after that, so a hang-up is as final as before.
+**The first fix.** A write that waits for its own connection stays outside the fence until it is next to be sent. Its caller's socket is asked after that, so a hang-up is as final as before.
 If the caller gets no reply for 100 ms, all such writes enter, because that is when a client gives up without a sign.
 
 | Option | Why not |
@@ -13,12 +13,13 @@ If the caller gets no reply for 100 ms, all such writes enter, because that is w
 | Enter late, and refuse what others have passed meanwhile | Every failover would refuse the pipelined writes of a busy slot. |
 | Enter at once, and move a flowing tail to the back when somebody insists | Each command would wait 5 ms, and go through the whole queue. |
 
-**Tests.** `gateway.TestAReadHasNoPartOfADeepPipelineRefused`. The simulator's gateway has tails, and catches the planted bug `stalled-tail-stays-outside`.
+**Tests.** `gateway.TestAReadHasNoPartOfADeepPipelineRefused`.
 
 **The cost.** A client may give up on a pipeline that is still being answered, and give no sign of that. Its next command can then pass the tail, as in 0.3.0. This is part of W13.
 
 **What an independent test of the fix found.** No write applied late in 7,031 hang-ups. But after a pause of the gateway, the first tail to enter counted as a later command against the others, and three quarters of their writes were refused.
-A write's visit to its slot is now dated when it is read (`admission.TestAfterAPauseATailIsPassedOnlyByACommandThatCameMeanwhile`).
+A write's visit to its slot is now dated when it is read.
 
-**What remains.** Contention alone can put replies over 100 ms apart, and a tail that has entered never leaves again. Twenty connections that each pipelined 20 `MSET`s of the same two keys had about half refused (`admission.TestKnownS46APipelineThatIsAnsweredSlowlyHasItsTailRefused`).
-Taking a tail out again at its caller's next reply is untried. The fence stays, because these refusals are true, and without it answers were wrong.
+**What remained.** Contention alone can put replies over 100 ms apart, and a tail that has entered never leaves again. Twenty connections that each pipelined 20 `MSET`s of the same two keys had about half refused.
+
+**The second fix** was [a fence that waits](fence-that-waits.md), which has no tails and refuses no write for being slow. The test above now has its pipeline stall, and no longer gets a second try.

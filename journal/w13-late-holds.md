@@ -34,3 +34,7 @@ The client must therefore say something: a deadline, as the Go client does with 
 ending, and demand what they did before. `e2e.TestAVeryLateCopyOfAHoldTakesNoSeat` lets a real timer run out, and `clients.TestSale` no longer excuses a seat that is left held. The half that cannot be fixed is shown by `e2e.TestKnownW13AStockClientsOwnTimeoutIsFinal`, which is expected to fail.
 
 **The cost.** A hold writes one more key, which lasts ten minutes. For a stock client a hold is now two writes in turn instead of one, and a lost race costs two writes and such a key, where it used to cost only reads. On a full cluster it therefore ends in `OOM`, not in a plain no.
+
+## A write behind its own connection's commands
+
+A gateway had read such a write, but let others pass it while its caller was being answered. Now [they wait for it](fence-that-waits.md), with three exceptions that the same page shows to be forced (`gateway.TestAReadWaitsForTheEndOfAPipelineThatIsBeingAnswered`). A write that is still in the socket, behind a blocking command or a backlog of some thousands, is like one in the network: reading on without bound would let one caller take all memory.

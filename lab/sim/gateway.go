@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -19,6 +18,7 @@ func RunGateway(seed uint64, trace io.Writer) Result {
 	g.trip = pick(w.rand, time.Millisecond, 20*time.Millisecond, 150*time.Millisecond)
 	return w.try(func() {
 		g.openConnections()
+		g.planPauses()
 		w.pass(time.Hour)
 		g.audit()
 	})
@@ -31,6 +31,8 @@ type gateway struct {
 	trouble  float64
 	trip     time.Duration
 	commands []*piped
+	// wakesAt is the end of the gateway's latest pause.
+	wakesAt time.Duration
 }
 
 // piped is a command of a pipeline.
@@ -41,25 +43,29 @@ type piped struct {
 	uses   admission.Footprint
 	ticket *admission.Ticket
 	doubt  admission.Doubt
-	// It reached the gateway's socket at arrived, and was read at entered. beside is the writes that were then waiting at the fence.
-	arrived, entered time.Duration
-	beside           []*piped
-	// flowing is the writes that were then in the tail of a caller who had not been kept waiting.
-	flowing []*piped
-	// deferred is set while it is in a tail itself. It counts as read when it leaves that.
-	deferred bool
-	// enteredAt and effectAt are moments. The latter is zero unless it has applied, or a read's reply has been passed on.
-	enteredAt, effectAt int
-	told                admission.Fate
-	over                bool
+	// It reached the gateway's socket at arrived, and was read at entered. ended is when it was answered.
+	arrived, entered, ended time.Duration
+	// onlyReads is set if no write came with it. ahead is the writes of its connection that were unanswered when it was read.
+	onlyReads bool
+	ahead     []*piped
+	// These are moments. effectAt is zero unless it has applied, or a read's reply has been passed on.
+	enteredAt, launchedAt, effectAt int
+	told                            admission.Fate
+	over                            bool
 }
 
 type connection struct {
 	number uint32
 	order  admission.Order[*convoy]
-	tail   admission.Tail
-	// replied is when a command of its was last answered.
-	replied time.Duration
+	admission.Connection
+	// unread is in its socket.
+	unread []*piped
+	// hangsUp is when its hang-up reaches the gateway's machine. gone is set once the gateway has seen that.
+	hangsUp time.Duration
+	gone    bool
+	// deaf counts its convoys that wait for it to take replies. wasDeaf is set if there has been one.
+	deaf    int
+	wasDeaf bool
 }
 
 // convoy holds turns, either for commands that follow each other in one slot, or for one across slots.
@@ -76,53 +82,44 @@ const answerWithin = 1400 * time.Millisecond
 
 func (g *gateway) instant(at time.Duration) mono.Time { return mono.Time(time.Hour + at) }
 
-func (g *gateway) noteEntry(p *piped) {
-	p.beside, p.flowing = nil, nil
-	for _, other := range g.commands {
-		if !other.over && other.ticket.Stage() == admission.Waiting {
-			p.beside = append(p.beside, other)
+func (g *gateway) planPauses() {
+	for g.chance(2 * g.trouble) {
+		g.after(g.upTo(20*g.trip), func() { g.wakesAt = max(g.wakesAt, g.now+g.upTo(pick(g.rand, 4*g.trip, 2*time.Second))) })
+	}
+}
+
+// awake is after for the gateway's own work. What has fallen due during a pause is done afterwards, in any order.
+func (g *gateway) awake(d time.Duration, do func()) {
+	g.after(d, func() {
+		if g.now >= g.wakesAt {
+			do()
+			return
 		}
-		if other.deferred && g.now <= max(other.entered, other.from.replied)+admission.Stall {
-			p.flowing = append(p.flowing, other)
+		g.reach("gateway is paused")
+		g.awake(g.wakesAt-g.now+g.upTo(time.Millisecond), do)
+	})
+}
+
+// hasHungUp asks a connection's socket.
+func (g *gateway) hasHungUp(c *connection) bool {
+	c.gone = g.now >= c.hangsUp
+	return c.gone
+}
+
+func (g *gateway) takeIn(from *connection) {
+	p := from.unread[0]
+	from.unread = from.unread[1:]
+	for _, other := range g.commands[:p.id] {
+		if other.from == from && other.isWrite() && !other.over {
+			p.ahead = append(p.ahead, other)
 		}
 	}
 	g.moment++
 	p.entered, p.enteredAt = g.now, g.moment
-}
-
-func (g *gateway) notePromotions() {
-	for _, p := range g.commands {
-		if p.deferred && p.ticket.Stage() != admission.Deferred {
-			p.deferred = false
-			g.noteEntry(p)
-		}
-	}
-}
-
-func (g *gateway) reviewTail(c *connection, after time.Duration) {
-	g.after(after, func() {
-		again := g.fence.Review(&c.tail, g.instant(c.replied), g.instant(g.now))
-		if g.notePromotions(); again > 0 {
-			g.reviewTail(c, again)
-		}
-	})
-}
-
-func (g *gateway) takeIn(p *piped) {
-	g.noteEntry(p)
-	slots, order := p.uses.Slots(), &p.from.order
-	arrival := admission.Arrival{Uses: p.uses, Connection: p.from.number, Since: g.instant(p.arrived), Now: g.instant(g.now)}
-	var review bool
-	if !p.isWrite() || !slices.ContainsFunc(slots, func(slot int) bool { return order.Last(slot) != nil }) {
-		p.ticket = g.fence.Enter(arrival)
-	} else if p.ticket, review = g.fence.Defer(&p.from.tail, arrival); review {
-		g.reviewTail(p.from, admission.Stall)
-	}
-	p.deferred = p.ticket.Stage() == admission.Deferred
+	p.ticket = g.fence.Enter(admission.Arrival{Uses: p.uses, From: &from.Connection, Now: g.instant(g.now), OnlyReads: p.onlyReads,
+		Stuck: func() bool { return from.gone || from.deaf > 0 }})
 	g.say(nil, "%v is taken in at stage %d", p, p.ticket.Stage())
-	if p.ticket.Stage() == admission.Passed {
-		g.reach("write passed while unread")
-	}
+	slots, order := p.uses.Slots(), &from.order
 	if last := order.Last(slots[0]); last != nil && len(slots) == 1 && len(last.Holder.turns) == 1 {
 		last.Holder.waiting = append(last.Holder.waiting, p)
 		return
@@ -145,21 +142,20 @@ func (g *gateway) takeTurn(c *convoy, answered time.Duration) {
 
 func (g *gateway) advance(c *convoy) {
 	for len(c.waiting) > 0 {
-		for i := 0; i < len(c.waiting) && c.waiting[i].isWrite(); i++ {
-			g.fence.Promote(c.waiting[i].ticket, g.instant(g.now))
-		}
-		g.notePromotions()
 		first := c.waiting[0]
 		left := first.doubt.Left(g.instant(g.now), max(first.entered, c.answered)+answerWithin-g.now)
 		switch stage := first.ticket.Stage(); {
-		case left <= 0 || stage == admission.Passed:
+		case left <= 0 || stage == admission.Passed || first.isWrite() && c.from.gone:
+			g.require(stage != admission.Passed || c.from.gone || c.from.wasDeaf, "%v is refused, though its caller is waiting", first)
 			g.answer(c, first.doubt.Conclude(admission.Barred))
 			continue
 		case stage == admission.Waiting:
-			g.awaitFence(c, left)
+			g.awaitFence(c)
 		case g.chance(g.trouble / 4):
 			g.reach("caller takes no replies")
-			g.after(g.upTo(3*time.Second), func() {
+			c.from.deaf, c.from.wasDeaf = c.from.deaf+1, true
+			g.awake(g.upTo(3*time.Second), func() {
+				c.from.deaf--
 				c.answered = g.now
 				g.advance(c)
 			})
@@ -175,25 +171,27 @@ func (g *gateway) advance(c *convoy) {
 	}
 }
 
-func (g *gateway) awaitFence(c *convoy, left time.Duration) {
+func (g *gateway) awaitFence(c *convoy) {
 	first, woken := c.waiting[0], false
-	wake := func() {
-		if !woken {
-			woken = true
-			g.advance(c)
-		}
-	}
-	g.fence.Await(first.ticket, wake)
-	g.after(min(left, admission.Patience), func() {
-		if !woken {
-			g.require(first.ticket.Stage() == admission.Waiting, "%v was cleared and not woken", first)
-			for _, freed := range g.fence.Insist(first.ticket, g.instant(g.now)) {
-				g.reach("command insists")
-				freed()
-			}
-			wake()
-		}
+	g.fence.Await(first.ticket, func() {
+		g.require(!woken, "%v is woken twice", first)
+		woken, c.answered = true, max(c.answered, first.ticket.Answered().Sub(g.instant(0)))
+		g.advance(c)
 	})
+	var insist func()
+	insist = func() {
+		if woken {
+			return
+		}
+		g.require(first.ticket.Stage() == admission.Waiting, "%v was cleared and not woken", first)
+		g.require(g.now < first.entered+10*time.Minute, "%v waits for ever", first)
+		for _, freed := range g.fence.Insist(first.ticket, g.instant(g.now)) {
+			g.reach("command insists")
+			freed()
+		}
+		g.awake(g.upTo(max(g.trip, g.now-first.entered)), insist)
+	}
+	g.awake(g.upTo(g.trip), insist)
 }
 
 func (g *gateway) sendRun(c *convoy, startBy time.Duration) {
@@ -202,13 +200,18 @@ func (g *gateway) sendRun(c *convoy, startBy time.Duration) {
 		if i > 0 && p.isWrite() && !run[i-1].Writes || !p.ticket.Launch() {
 			break
 		}
+		g.moment++
+		p.launchedAt = cmp.Or(p.launchedAt, g.moment)
 		p.doubt.Sending(g.instant(g.now))
 		run = append(run, admission.Sent{Writes: p.isWrite(), Doubt: &p.doubt})
 	}
-	readAt := make([]int, len(run))
+	readAt, calledOff := make([]int, len(run)), run[0].Writes && g.hasHungUp(c.from)
+	if calledOff {
+		g.reach("hang-up stops a write")
+	}
 	g.after(g.upTo(g.trip), func() {
-		g.serveRun(c.waiting, run, readAt, g.now > startBy)
-		g.after(g.upTo(g.trip), func() {
+		g.serveRun(c.waiting, run, readAt, calledOff || g.now > startBy)
+		g.awake(g.upTo(g.trip), func() {
 			for _, p := range c.waiting[:len(run)] {
 				p.ticket.Land()
 			}
@@ -249,9 +252,9 @@ func (g *gateway) serveRun(commands []*piped, run []admission.Sent, readAt []int
 func (g *gateway) answer(c *convoy, told admission.Fate) {
 	p := c.waiting[0]
 	c.waiting, p.told, p.over = c.waiting[1:], told, true
-	c.from.replied = g.now
+	p.ended = g.now
 	g.say(nil, "%v is told %d", p, told)
-	for _, wake := range g.fence.Leave(p.ticket) {
+	for _, wake := range g.fence.Leave(p.ticket, g.instant(c.answered)) {
 		wake()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/redis/command"
 )
@@ -35,6 +36,7 @@ var pipedCommands = [][5]string{
 	{"eval_ro script 1 AN", "AK"},
 	{"del Aclaim", "", "Aclaim", "", "Apool"},
 	{"pool.get Apool", "Apool"},
+	{"exists Apool", "Apool"},
 	{"pool.take Apool AN 1", "", "Apool AN"},
 	{"mget AK BL", "AK BL"},
 	{"mset AK N BL N", "", "AK BL"},
@@ -57,27 +59,36 @@ func (g *gateway) newPiped(from *connection, arrived time.Duration) *piped {
 	return p
 }
 
-// openConnections has some callers send pipelines, which the gateway is at times slow to read.
+// openConnections has some callers send pipelines, which the gateway is at times slow to read. Some of them hang up.
 func (g *gateway) openConnections() {
 	for number := range uint32(1 + g.rand.IntN(8)) {
-		from := &connection{number: 1 + number}
+		from := &connection{number: 1 + number, hangsUp: 2 * time.Hour}
+		from.HungUp = func(mono.Time) bool { return g.hasHungUp(from) }
+		length, gaps := 12, 0.4
+		if number == 0 && g.chance(0.2) {
+			length, gaps = 3*admission.Depth, 0.05
+		}
 		var arrived, read time.Duration
-		for range 12 {
-			if g.chance(0.4) {
+		for range length {
+			if g.chance(gaps) {
 				arrived += g.upTo(4 * g.trip)
 			}
 			if read = max(read, arrived); g.chance(g.trouble / 4) {
-				read += g.upTo(3 * admission.Grace)
+				read += g.upTo(750 * time.Millisecond)
 			}
 			p := g.newPiped(from, arrived)
-			g.after(read, func() { g.takeIn(p) })
+			p.onlyReads, from.unread = !p.isWrite() && g.chance(0.5), append(from.unread, p)
+			g.awake(read, func() { g.takeIn(from) })
+		}
+		if g.chance(0.3) {
+			from.hangsUp = arrived + g.upTo(2*g.trip)
 		}
 	}
 }
 
 func (g *gateway) audit() {
-	calm := g.trouble == 0 && g.trip <= time.Millisecond
 	for _, p := range g.commands {
+		calm := g.trouble == 0 && !p.from.gone
 		g.require(p.over, "%v is never answered", p)
 		g.require(p.told == admission.Answered || !calm, "%v fails, and nothing is wrong", p)
 		g.require(p.told == admission.Unknown || (p.told == admission.Answered) == (p.effectAt != 0), "%v is told %d, which is untrue", p, p.told)
@@ -93,7 +104,7 @@ func (g *gateway) audit() {
 			everything.AddSlots(slot, slot)
 		}
 	}
-	g.require(g.fence.Enter(admission.Arrival{Uses: everything}) == nil, "a write that has ended is still in the fence")
+	g.require(g.fence.Enter(admission.Arrival{Uses: everything, From: new(admission.Connection), Now: g.instant(g.now)}) == nil, "a write that has ended is still in the fence")
 }
 
 // checkPassing is for a command that has taken effect before another.
@@ -105,17 +116,32 @@ func (g *gateway) checkPassing(first, second *piped) {
 	}
 	all := func(p *piped) []string { return slices.Concat(p.reads, p.writes, p.takes) }
 	shows := meet(all(first), slices.Concat(second.writes, second.frees), 0) || meet(slices.Concat(first.reads, first.writes), second.takes, 0)
+	sharesSlot := meet(all(first), all(second), len("{a}"))
 	switch {
 	case first.from == second.from:
-		g.require(first.id < second.id || !meet(all(first), all(second), len("{a}")), "%v overtakes %v", first, second)
-	case !shows:
-	case slices.Contains(first.flowing, second):
-		g.reach("command passes the tail of a pipeline")
-	case first.enteredAt < second.enteredAt:
-		g.require(first.arrived <= second.arrived+admission.Grace, "%v passes %v, which had long lain unread", first, second)
-	default:
-		g.reach("writes go beside each other")
-		beside := first.isWrite() && slices.Contains(first.beside, second) && first.entered <= second.entered+admission.Grace+time.Microsecond
-		g.require(beside, "%v passes %v, which had been taken in", first, second)
+		g.require(first.id < second.id || !sharesSlot, "%v overtakes %v", first, second)
+	case sharesSlot && second.isWrite() && second.from.hangsUp <= first.arrived:
+		g.require(false, "%v passes %v, whose caller had hung up", first, second)
+	case shows && second.enteredAt < first.enteredAt:
+		g.require(first.enteredAt < second.launchedAt, "%v passes %v, which was on its way", first, second)
+		g.require(g.mayPassUnsent(first, second), "%v passes %v, which had been taken in", first, second)
 	}
+}
+
+// mayPassUnsent has the three cases in which a command need not wait for a write that its answer shows to be absent.
+func (g *gateway) mayPassUnsent(p, write *piped) bool {
+	if (!p.onlyReads || len(p.ahead) > 0) && p.entered <= write.entered+admission.Grace+time.Microsecond {
+		g.reach("writers go beside each other")
+		return true
+	}
+	names := func(p *piped, key string) bool { return slices.Contains(strings.Fields(p.words), key) }
+	for _, key := range slices.Concat(write.writes, write.takes) {
+		earlier := slices.DeleteFunc(slices.Clone(write.ahead), func(w *piped) bool { return !names(w, key) })
+		bothTake := slices.Contains(p.takes, key) && slices.Contains(write.takes, key)
+		if names(p, key) && names(write, key) && !bothTake && len(earlier) < admission.Depth {
+			return false
+		}
+	}
+	g.reach("command passes a write of keys that it does not name")
+	return len(write.ahead) >= admission.Depth || p.ended >= write.entered+admission.Patience
 }

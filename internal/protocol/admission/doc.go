@@ -2,7 +2,7 @@
 // is for any process that sends commands on behalf of others, and keeps three rules however they travel:
 //
 //   - Order. The commands of one connection that share a slot take effect in order (Order, Settle).
-//   - The fence. No command passes a write of its keys that the process took in before it (Fence).
+//   - The fence. A command waits for the earlier writes on which their clients may have given up (Fence).
 //   - Doubt. A write that may have applied ends with its saved reply, or as unknown (Doubt).
 //
 // A command is sent once it has its Turn in each of its slots, and its Ticket is clear. Both wait only for commands

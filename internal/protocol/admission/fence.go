@@ -10,32 +10,34 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 )
 
+// A write that has not been launched may be passed in three cases, in which waiting would let one client stop the others.
+// Only its client's hang-up stops it then.
 const (
-	// Grace is for how long a write may be passed while it is unread, and again while it waits beside others.
-	// So a timeout of twice as long is final even if the process cannot see that its client has given up.
-	Grace = 250 * time.Millisecond
-	// Patience is how long a write that is not on its way may hold up other commands.
+	// Grace is for how long it may be passed by clients that write too. Otherwise pipelines that arrive together would run one after another.
+	Grace = 100 * time.Millisecond
+	// Depth is how many of a connection's unanswered writes are waited for in every case. A further one is waited for only under
+	// the keys that it names, and under each of those, only Depth further ones are.
+	Depth = 16
+	// Patience is for how long it is waited for on account of keys that one of the two does not name.
 	Patience = time.Second
 )
 
-// Fence makes a client's own timeout final. Such a client may read its key on another connection, and need not have
-// given any sign of leaving. So the fence asks nobody: a command waits for the writes of its keys that were taken in before
-// it, until each has applied or never will. Those of its own connection are left to the Order.
+// Fence makes a client's own timeout final. Such a client may go on to read its key on another connection, and need not
+// have given any sign of leaving. So a command waits until these earlier writes have applied or never will:
 //
-// One pair is not ordered: a write does not wait for one that is itself still waiting here, and came within Grace of
-// it. A busy key would otherwise take one write for each commit. Whoever sends the earlier one must then look for its
-// client's hang-up, as it must for a write that has only just been read from a socket, or has been in a Tail.
+//   - those of its keys, whether or not they have been launched;
+//   - those of its slots that have been launched, unless their clients are seen to be there still.
 //
-// The zero Fence is ready, and its methods may be called on any goroutine. Those that return functions have cleared the
-// tickets that were awaited with them, oldest first, and the caller must run them.
+// Whoever launches a write looks for its client's hang-up afterwards. So a command that comes after a hang-up either
+// waits for the write, or the write is never sent.
+//
+// A command's time does not run out here. The writes that it waits for have deadlines, and hand on any time that they gain.
+//
+// The zero Fence is ready, and its methods may be called on any goroutine. Those that return functions have ended the
+// waits that were awaited with them, and the caller must run them.
 type Fence struct {
-	slots [slot.Count]struct {
-		// queues counts the slot's, and spares most reads the lock.
-		queues atomic.Int32
-		// hasPool is set once a command has named a pool here. Any key may then be one, and end with its last claim.
-		hasPool atomic.Bool
-		visits  visits
-	}
+	// busy counts the queues of each slot, and spares most reads the lock.
+	busy [slot.Count + 1]atomic.Int32
 
 	mu     sync.Mutex
 	queues map[uint64]*queue
@@ -43,138 +45,100 @@ type Fence struct {
 	latest mono.Time
 }
 
-// Ticket is a command's stay in a Fence. The nil Ticket is that of a read which has passed at once.
-type Ticket struct {
-	stage atomic.Uint32
-	// entered is the time, made unique.
-	entered mono.Time
-	// awaited counts its entries that are waits.
-	awaited int
-	entries *entry
-	wake    func()
-	stuck   func() bool
-	// deferred is nil unless the stage is Deferred.
-	deferred *deferral
-}
+// Connection is what a Fence knows of a client's.
+type Connection struct {
+	// HungUp must report true if the client had hung up by the given time, which is not in the future.
+	HungUp func(by mono.Time) bool
 
-// Stage is how far a Ticket has got.
-type Stage uint32
-
-const (
-	// Waiting means that an earlier write may still apply.
-	Waiting Stage = iota
-	// Clear means that the command may be sent.
-	Clear
-	// Launched means that the write may be on its way.
-	Launched
-	// Passed means that a later command has passed the write, which must never be sent.
-	Passed
-	// Deferred means that the write is in a Tail.
-	Deferred
-)
-
-// Stage returns the ticket's.
-func (t *Ticket) Stage() Stage {
-	if t == nil {
-		return Clear
-	}
-	return Stage(t.stage.Load())
-}
-
-func (t *Ticket) move(from, to Stage) bool { return t.stage.CompareAndSwap(uint32(from), uint32(to)) }
-
-// Launch must come before whatever could make a write apply. It reports whether that is allowed.
-func (t *Ticket) Launch() bool { return t == nil || t.move(Clear, Launched) || t.Stage() == Launched }
-
-// Land undoes Launch, once what was sent has applied or never will.
-func (t *Ticket) Land() {
-	if t != nil {
-		t.move(Launched, Clear)
-	}
+	// writes counts those that are in the Fence. deep counts those of them that came beyond Depth, by the name of their queue.
+	writes int
+	deep   map[uint64]int
 }
 
 // Arrival is a command that is being taken in.
 type Arrival struct {
+	// Uses must not change until the Ticket has left.
 	Uses Footprint
-	// Connection tells the process's connections apart.
-	Connection uint32
-	// Since is when the command may have reached the process. That is long before Now after a pause, or a wait to be read.
-	Since, Now mono.Time
+	From *Connection
+	Now  mono.Time
+	// OnlyReads is set if no write has come together with it.
+	OnlyReads bool
 	// Stuck, unless nil, reports whether the write is known not to be getting on. It runs under the lock of the Fence.
 	Stuck func() bool
 }
 
-// Enter takes a command in. Each Ticket that is not nil must Leave. A write that has lain unread for longer than Grace
-// is Passed if another connection has used one of its slots meanwhile.
+// Enter takes a command in. Each Ticket that is not nil must Leave.
 func (f *Fence) Enter(a Arrival) *Ticket {
-	writes := slices.ContainsFunc(a.Uses, Use.writes)
-	// A read is noted before it looks for writes, and a write is listed before it looks for visits. So one sees the other.
-	if !writes && !f.visit(a) {
+	writes, busy := slices.ContainsFunc(a.Uses, Use.writes), f.busy[everySlot].Load() > 0
+	for _, u := range a.Uses {
+		if f.busy[u.slot].Load() > 0 {
+			busy = true
+			f.callRoll(u.name(allInSlot), a.Now, fewClients)
+		}
+	}
+	if !writes && !busy {
 		return nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	t := f.enter(new(Ticket), a, writes)
-	if writes && t.Stage() != Passed {
-		f.visit(a)
-	}
-	return t
-}
-
-func (f *Fence) enter(t *Ticket, a Arrival, writes bool) *Ticket {
 	f.latest = max(f.latest+1, a.Now)
-	t.entered, t.stuck = f.latest, a.Stuck
-	follow := func(name uint64) {
-		if q := f.queues[name]; q != nil {
-			q.follow(t, a.Connection, writes)
-		}
+	t := &Ticket{fence: f, entered: f.latest}
+	if a.OnlyReads && !writes && a.From.writes == 0 {
+		f.follow(t, a, t.entered-1)
+	} else {
+		f.follow(t, a, t.entered.Add(-Grace))
 	}
-	for _, u := range a.Uses {
-		for _, c := range conflicts[u.access].follows {
-			follow(u.name(c))
-		}
-		if f.slots[u.slot].hasPool.Load() {
-			follow(u.name(releasesInSlot))
-		}
-	}
-	if !writes && t.awaited == 0 {
+	if writes {
+		t.from, t.uses, t.stuck = a.From, a.Uses, a.Stuck
+		f.take(t)
+	} else if t.awaited == 0 {
 		return nil
 	}
-	for _, u := range a.Uses {
-		for _, c := range conflicts[u.access].joins {
-			f.queueFor(u, c).join(t, a.Connection)
-		}
-	}
-	switch {
-	case writes && f.passedUnread(a):
-		t.stage.Store(uint32(Passed))
-		f.remove(t, nil) // Nobody has had the chance to wait for it.
-		return t
-	case t.awaited == 0:
-		t.clear()
-	default:
-		t.stage.Store(uint32(Waiting))
+	if t.awaited == 0 {
+		t.move(Waiting, Clear)
 	}
 	return t
 }
 
-// visit notes a command in its slots, and reports whether any of them has a write.
-func (f *Fence) visit(a Arrival) (busy bool) {
-	for _, u := range a.Uses {
-		s := &f.slots[u.slot]
-		s.visits.note(a.Connection, a.Now)
-		if u.access == Takes || u.access == ReadsPool {
-			s.hasPool.Store(true)
+// follow has a new ticket wait for the writes in its way that have been launched, or were taken in up to some time.
+func (f *Fence) follow(t *Ticket, a Arrival, takenUpTo mono.Time) {
+	follow := func(u Use, c class) {
+		if q := f.queues[u.name(c)]; q != nil {
+			q.follow(t, takenUpTo)
 		}
-		busy = busy || s.queues.Load() > 0
 	}
-	return busy
+	if f.busy[everySlot].Load() > 0 {
+		follow(Use{slot: everySlot}, writesOfKey)
+	}
+	for _, u := range a.Uses {
+		if f.busy[u.slot].Load() == 0 {
+			continue
+		}
+		for _, c := range conflicts[u.access].follows {
+			follow(u, c)
+		}
+		if q := f.queues[u.name(allInSlot)]; q != nil && q.presentAt < a.Now {
+			q.wait(t, forAbsent, t.entered-1)
+		}
+	}
 }
 
-func (f *Fence) passedUnread(a Arrival) bool {
-	return a.Now.Sub(a.Since) > Grace && slices.ContainsFunc(a.Uses, func(u Use) bool {
-		return u.writes() && f.slots[u.slot].visits.byAnother(a.Connection, a.Since)
-	})
+// take lists a new write.
+func (f *Fence) take(t *Ticket) {
+	c := t.from
+	c.writes++
+	if t.deep = c.writes > Depth; t.deep && c.deep == nil {
+		c.deep = map[uint64]int{}
+	}
+	for u, class := range t.uses.classes {
+		if t.deep && class.isOfKey() {
+			c.deep[u.name(class)]++
+		}
+		if !t.deep || class.isOfKey() && c.deep[u.name(class)] <= Depth {
+			q := f.queueFor(u, class)
+			q.taken.add(q, t, t.entered)
+		}
+	}
 }
 
 func (f *Fence) queueFor(u Use, c class) *queue {
@@ -183,80 +147,73 @@ func (f *Fence) queueFor(u Use, c class) *queue {
 		if f.queues == nil {
 			f.queues = map[uint64]*queue{}
 		}
-		q = &queue{name: u.name(c), slot: u.slot}
+		q = &queue{name: u.name(c), slot: u.slot, class: c}
 		f.queues[q.name] = q
-		f.slots[q.slot].queues.Add(1)
+		f.busy[q.slot].Add(1)
 	}
 	return q
-}
-
-func (t *Ticket) clear() {
-	for e := t.entries; e != nil; e = e.sibling {
-		if q := e.queue; e.list == &q.writes {
-			q.lastCleared = max(q.lastCleared, t.entered)
-		}
-	}
-	t.stage.Store(uint32(Clear))
 }
 
 // Await reports whether a ticket is still Waiting. If so, wake replaces any earlier function.
 func (f *Fence) Await(t *Ticket, wake func()) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if t.Stage() != Waiting {
+		return false
+	}
 	t.wake = wake
-	return t.Stage() == Waiting
+	return true
 }
 
-// Leave ends the stay of a command, which has applied or never will.
-func (f *Fence) Leave(t *Ticket) (wakes []func()) {
+// Leave ends the stay of a command, which has applied or never will. The time is when the cluster last answered it,
+// or a command that it waited for. It may be zero.
+func (f *Fence) Leave(t *Ticket, answered mono.Time) (wakes []func()) {
 	if t == nil {
 		return nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	t.answered = max(t.answered, answered)
+	t.pass()
 	return f.remove(t, nil)
 }
 
 func (f *Fence) remove(t *Ticket, wakes []func()) []func() {
 	for e := t.entries; e != nil; e = e.sibling {
+		if q := e.queue; e.list == &q.taken || e.list == &q.launched {
+			q.answered = max(q.answered, t.answered)
+		}
 		e.unlink()
 	}
 	for e := t.entries; e != nil; e = e.sibling {
-		q := e.queue
-		if wakes = q.release(wakes); q.writes.first == nil && f.queues[q.name] == q {
-			delete(f.queues, q.name)
-			f.slots[q.slot].queues.Add(-1)
-		}
+		wakes = f.release(e.queue, wakes)
 	}
-	t.entries, t.wake, t.deferred = nil, nil, nil
+	if t.from != nil {
+		t.from.forget(t)
+	}
+	t.entries, t.wake, t.from = nil, nil, nil
 	return wakes
 }
 
-// Insist is for a command that is kept waiting. The writes in its way that are not Launched are Passed if they have used
-// up their Patience, or are Stuck, as when their client takes no replies, or another of their slots is down.
-func (f *Fence) Insist(t *Ticket, now mono.Time) (wakes []func()) {
-	// However many insist, a queue is gone through only this often.
-	const every = 2 * time.Millisecond
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	var passed []*Ticket
-	for e := t.entries; e != nil; e = e.sibling {
-		q := e.queue
-		if e.list == nil || e.list == &q.writes || now.Sub(q.insistedAt) < every {
-			continue
-		}
-		q.insistedAt = now
-		for w := q.writes.first; w != nil; w = w.next {
-			if stuck := w.ticket.stuck; now.Sub(w.at) < Patience && (stuck == nil || !stuck()) {
-				continue
-			}
-			if w.ticket.move(Clear, Passed) {
-				passed = append(passed, w.ticket)
+// release ends the waits of a queue that are over, and drops it if it is empty.
+func (f *Fence) release(q *queue, wakes []func()) []func() {
+	if q.taken.first == nil && q.launched.first == nil && f.queues[q.name] == q {
+		delete(f.queues, q.name)
+		f.busy[q.slot].Add(-1)
+	}
+	return q.release(wakes)
+}
+
+func (c *Connection) forget(t *Ticket) {
+	if c.writes--; c.writes == 0 {
+		c.deep = nil
+		return
+	}
+	for u, class := range t.uses.classes {
+		if name := u.name(class); t.deep && class.isOfKey() {
+			if c.deep[name]--; c.deep[name] == 0 {
+				delete(c.deep, name)
 			}
 		}
 	}
-	for _, write := range passed {
-		wakes = f.remove(write, wakes)
-	}
-	return wakes
 }

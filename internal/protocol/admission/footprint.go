@@ -14,13 +14,11 @@ type Access uint8
 
 const (
 	Reads Access = iota
-	// ReadsSlot is for what depends on keys that it does not name: a script or a scan.
+	// ReadsSlot is for what depends on keys that it does not name: a script, a scan, or the sums of a pool.
 	ReadsSlot
-	// ReadsPool is ReadsSlot for the sums of a pool, which depend on its claims.
-	ReadsPool
 	// Sets is a write that cannot end a claim.
 	Sets
-	// Writes is any other write of a key.
+	// Writes is any other write of a key. Any key of its slot may be a pool, and end with its last claim.
 	Writes
 	// Takes is a basket's take from a pool. Its reply does not say what is left, so no take shows another to be absent.
 	Takes
@@ -48,6 +46,15 @@ func (f *Footprint) AddSlots(first, last int) {
 	for s := first; s <= last; s++ {
 		*f = append(*f, Use{slot: uint16(s), access: ReadsSlot})
 	}
+}
+
+// everySlot stands for all slots at once.
+const everySlot = slot.Count
+
+// AddEverything notes a write of all keys.
+func (f *Footprint) AddEverything() {
+	f.AddSlots(0, slot.Count-1)
+	*f = append(*f, Use{slot: everySlot, access: Sets})
 }
 
 // AddBasket notes all that a request does.
@@ -82,9 +89,12 @@ func (f Footprint) Slots() []int {
 
 // Bytes is about the most memory that the command holds in a Fence.
 func (f Footprint) Bytes() int {
-	const perUse = 256
+	const perUse = 512
 	return len(f) * perUse
 }
+
+// Slot returns the use's.
+func (u Use) Slot() int { return int(u.slot) }
 
 func (u Use) writes() bool { return u.access >= Sets }
 
@@ -99,23 +109,35 @@ const (
 	allInSlot
 )
 
+func (c class) isOfKey() bool { return c <= takesOfKey }
+
+// classes yields those to which each use belongs.
+func (f Footprint) classes(yield func(Use, class) bool) {
+	for _, u := range f {
+		for _, c := range conflicts[u.access].joins {
+			if !yield(u, c) {
+				return
+			}
+		}
+	}
+}
+
 // conflicts says to which classes an access belongs, and which it must follow.
 var conflicts = [...]struct{ joins, follows []class }{
 	Reads:      {nil, changesOfKey},
 	ReadsSlot:  {nil, []class{allInSlot}},
-	ReadsPool:  {nil, []class{allInSlot}},
 	Sets:       {[]class{writesOfKey, allInSlot}, changesOfKey},
 	Writes:     {[]class{writesOfKey, releasesInSlot, allInSlot}, changesOfKey},
 	Takes:      {[]class{takesOfKey, allInSlot}, []class{writesOfKey, releasesInSlot, scriptsInSlot}},
 	WritesSlot: {[]class{scriptsInSlot, allInSlot}, []class{allInSlot}},
 }
 
-var changesOfKey = []class{writesOfKey, takesOfKey, scriptsInSlot}
+var changesOfKey = []class{writesOfKey, takesOfKey, releasesInSlot, scriptsInSlot}
 
 // name returns a number for a class of the use's key or slot.
 func (u Use) name(c class) uint64 {
 	name := uint64(u.slot)<<3 | uint64(c)
-	if c <= takesOfKey {
+	if c.isOfKey() {
 		name |= u.key << 19
 	}
 	return name

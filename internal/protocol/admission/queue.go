@@ -2,58 +2,66 @@ package admission
 
 import "github.com/brightgate/tutti/internal/base/mono"
 
-// queue is the writes of one class that are in a Fence, and the commands that wait for some of them. All three lists are oldest first.
+// queue is the writes of one class that are in a Fence, and the commands that wait for some of them. All lists are oldest first.
 type queue struct {
-	name   uint64
-	writes list
-	// A waiting read must not hold up the writes behind it, which wait for less.
-	waitingReads, waitingWrites list
-	// lastCleared is when the youngest write entered that has been cleared.
-	lastCleared mono.Time
-	// All the writes that entered after soleSince are of the connection sole.
-	soleSince  mono.Time
-	insistedAt mono.Time
-	sole       uint32
-	slot       uint16
+	name uint64
+	// A write can be in either or both. In launched its time is that of its launch.
+	taken, launched list
+	waits           [waitKinds]list
+	// answered is the latest time with which a write has left.
+	answered mono.Time
+	// The clients of the launched writes were last asked at calledAt, and were all there at presentAt.
+	calledAt, presentAt mono.Time
+	insistedAt          mono.Time
+	slot                uint16
+	class               class
 }
 
-func (q *queue) join(t *Ticket, connection uint32) {
-	if last := q.writes.last; last != nil && connection != q.sole {
-		q.soleSince = last.at
+// waitKind is what a command waits for. Each kind has a list of its own, in which the waits end in order.
+type waitKind int
+
+const (
+	forTaken waitKind = iota
+	forTakenBeforeGrace
+	forLaunched
+	// forAbsent is like forLaunched, but also ends when the writes' clients are seen to be there.
+	forAbsent
+	waitKinds
+)
+
+func (q *queue) awaitedBy(kind waitKind) *list {
+	if kind < forLaunched {
+		return &q.taken
 	}
-	q.sole = connection
-	q.writes.add(q, t, t.entered)
+	return &q.launched
 }
 
-// follow has a new ticket wait for those of the queue's writes that it must not pass.
-func (q *queue) follow(t *Ticket, connection uint32, writes bool) {
-	upTo, waiting := t.entered-1, &q.waitingReads
-	if writes {
-		upTo, waiting = max(q.lastCleared, t.entered.Add(-Grace)), &q.waitingWrites
+func (q *queue) follow(t *Ticket, takenUpTo mono.Time) {
+	if q.wait(t, forLaunched, t.entered-1); takenUpTo == t.entered-1 {
+		q.wait(t, forTaken, takenUpTo)
+	} else {
+		q.wait(t, forTakenBeforeGrace, takenUpTo)
 	}
-	if connection == q.sole {
-		upTo = min(upTo, q.soleSince)
-	}
-	if q.hasAnyUpTo(upTo) && waiting.add(q, t, upTo) {
+}
+
+func (q *queue) wait(t *Ticket, kind waitKind, upTo mono.Time) {
+	if q.awaitedBy(kind).hasAnyUpTo(upTo) && q.waits[kind].add(q, t, upTo) {
 		t.awaited++
 	}
 }
 
-func (q *queue) hasAnyUpTo(entered mono.Time) bool {
-	return q.writes.first != nil && q.writes.first.at <= entered
-}
-
-// release ends the waits whose writes have all left.
+// release ends the waits that are over.
 func (q *queue) release(wakes []func()) []func() {
-	for _, waiting := range [...]*list{&q.waitingReads, &q.waitingWrites} {
-		for e := waiting.first; e != nil && !q.hasAnyUpTo(e.at); e = waiting.first {
+	for kind := range waitKinds {
+		for e := q.waits[kind].first; e != nil; e = q.waits[kind].first {
+			if q.awaitedBy(kind).hasAnyUpTo(e.at) && (kind != forAbsent || q.presentAt <= e.at) {
+				break
+			}
 			e.unlink()
 			t := e.ticket
-			if t.awaited--; t.awaited > 0 {
-				continue
-			}
-			if t.clear(); t.wake != nil {
-				wakes = append(wakes, t.wake)
+			t.answered = max(t.answered, q.answered)
+			if t.awaited--; t.awaited == 0 && t.move(Waiting, Clear) && t.wake != nil {
+				wakes, t.wake = append(wakes, t.wake), nil
 			}
 		}
 	}
@@ -62,7 +70,7 @@ func (q *queue) release(wakes []func()) []func() {
 
 type list struct{ first, last *entry }
 
-// entry is a write that entered at a time, or a wait for those that entered up to it.
+// entry is a write with its time, or a wait for the writes up to a time.
 type entry struct {
 	ticket *Ticket
 	at     mono.Time
@@ -73,6 +81,8 @@ type entry struct {
 	// sibling is the ticket's next.
 	sibling *entry
 }
+
+func (l *list) hasAnyUpTo(at mono.Time) bool { return l.first != nil && l.first.at <= at }
 
 // add reports false if the ticket, which is the youngest, is there already.
 func (l *list) add(q *queue, t *Ticket, at mono.Time) bool {

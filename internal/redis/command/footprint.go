@@ -1,10 +1,12 @@
 package command
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // AddTo notes all that a well-formed call may read and write.
@@ -22,18 +24,36 @@ func (c *Call) AddTo(uses *admission.Footprint) {
 	default:
 		ofKey, ofSlot := admission.Reads, admission.ReadsSlot
 		if c.Spec.Writes {
-			ofKey, ofSlot = admission.Writes, admission.WritesSlot
+			ofKey = admission.Writes
 		}
+		if c.Spec.Writes && c.Spec.IsScript() {
+			ofKey, ofSlot = admission.Sets, admission.WritesSlot
+		} else if c.writesWithoutDeleting() {
+			ofKey = admission.Sets
+		}
+		usesSlot := c.Spec.IsScript() || strings.HasPrefix(c.Spec.Name, "pool.")
 		for key := range c.Keys() {
-			if c.Spec.IsScript() {
+			if uses.Add(ofKey, key); usesSlot {
 				uses.Add(ofSlot, key)
-				return
-			}
-			if uses.Add(ofKey, key); strings.HasPrefix(c.Spec.Name, "pool.") {
-				uses.Add(admission.ReadsPool, key)
+				usesSlot = false
 			}
 		}
 	}
+}
+
+// writesWithoutDeleting knows only the common writes. A lifetime that is over already deletes its key.
+func (c *Call) writesWithoutDeleting() bool {
+	switch c.Spec.Name {
+	case "setnx", "setex", "psetex", "getset", "mset", "msetnx", "persist", "setrange", "append", "setbit", "bitfield",
+		"incr", "decr", "incrby", "decrby", "incrbyfloat", "cas.set", "pool.set", "pool.take":
+		return true
+	case "set":
+		return !slices.ContainsFunc(c.Args[3:], func(option []byte) bool { return wire.Is(option, "exat") || wire.Is(option, "pxat") })
+	case "expire", "pexpire":
+		lifetime, _ := wire.ParseInt(c.Args[2])
+		return lifetime > 0
+	}
+	return false
 }
 
 // AddTo notes the watched keys.

@@ -76,8 +76,8 @@ func (c *caller) Bundle(read *resp.Pipelined) bool {
 	if s.cluster == nil || read.RESP3 != s.resp3 {
 		return false
 	}
-	if waits := c.enter(read.Uses, s.began, s.began, nil); waits != nil {
-		wakeAll(c.gateway.fence.Leave(waits))
+	if waits := c.enter(read.Uses, s.began, nil); waits != nil {
+		c.gateway.leave(waits, time.Time{})
 		return false
 	}
 	leader := s.cluster.LeaderNumber(read.Slot)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,6 @@ import (
 type caller struct {
 	gateway *Gateway
 	sender  *kv.Sender
-	number  uint32
 	source  *source
 	// account is nil until the caller has logged in. It changes only while no command is under way.
 	account *account
@@ -33,10 +33,19 @@ type caller struct {
 	// lately is the time.Duration that its runs have lately cost, or zero before the first.
 	lately atomic.Int64
 
-	tail admission.Tail
+	connection admission.Connection
+	// onlyReads is as in Expect.
+	onlyReads bool
+	spans     startedSpans
 
 	mu    sync.Mutex
 	order admission.Order[holder]
+}
+
+func (g *Gateway) newCaller(from netip.Addr, sender *kv.Sender, account *account, charged *fair.Account) *caller {
+	c := &caller{gateway: g, source: g.sources.join(from), sender: sender, account: account, charged: charged}
+	c.connection.HungUp = c.hungUpBy
+	return c
 }
 
 // Forward implements resp.Upstream.
@@ -55,7 +64,8 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 
 	c.mu.Lock()
 	for _, f := range commands {
-		c.admit(f, c.lineUp(f), now, f.Deaf)
+		c.admit(f, now)
+		c.lineUp(f)
 	}
 	for _, l := range c.opened {
 		l.takeArrivals()
@@ -65,7 +75,6 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	// All start together, so that they share packets.
 	c.bundler.start(now)
 	for _, l := range c.opened {
-		g.promote(now, nextRun(l.waiting)...)
 		if cluster != nil && l.waiting[0].Ticket.Stage() == admission.Clear && l.findPlace(cluster) && l.prepare(now) {
 			c.calls = append(c.calls, &l.call)
 		} else {
@@ -80,20 +89,19 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	c.opened, c.calls = c.opened[:0], c.calls[:0]
 }
 
-// lineUp puts a command behind the others of its slot, and reports whether there are none. It is called with mu held.
-func (c *caller) lineUp(f *resp.Forwarded) (first bool) {
+// lineUp puts a command behind the others of its slot. It is called with mu held.
+func (c *caller) lineUp(f *resp.Forwarded) {
 	if last := c.order.Last(f.Slot); last != nil {
 		if l, isLine := last.Holder.(*line); isLine {
 			l.arrivals = append(l.arrivals, f)
-			return false
+			return
 		}
 	}
 	l := newLine(c, f.Slot)
 	l.waiting = append(l.waiting, f)
-	if first = c.order.Join(&l.turn); first {
+	if c.order.Join(&l.turn) {
 		c.opened = append(c.opened, l)
 	}
-	return first
 }
 
 // refill gives a line the commands that have joined it, and reports whether it has any. If not, its turn is over.

@@ -53,7 +53,7 @@ func (e *embedded) Close() {
 // Open implements resp.Onward.
 func (e *embedded) Open(login resp.Login, from netip.Addr, sender *kv.Sender, charged *fair.Account) resp.Passage {
 	used := e.acquire(login)
-	c := &caller{gateway: e.Gateway, source: e.sources.join(from), sender: sender, number: e.opened.Add(1), account: &used.account, charged: charged}
+	c := e.newCaller(from, sender, &used.account, charged)
 	return passage{c, func() { e.release(login, used) }}
 }
 

@@ -12,7 +12,7 @@ var (
 	errUnknown = wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be")
 	errHungUp  = wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes")
 	errPaused  = wire.Errorf(wire.TryAgain, "the write was not run, because the gateway was paused while it waited")
-	errPassed  = wire.Errorf(wire.TryAgain, "the write was not run, because it waited so long in the gateway that a later command of another connection went first")
+	errPassed  = wire.Errorf(wire.TryAgain, "the write was not run, because it held up other connections while one of its slots was down, or its client was taking no replies")
 	errFenced  = wire.Errorf(wire.TryAgain, "an earlier write of its keys has not ended; see tutti status")
 	errBusy    = wire.Errorf(wire.TryAgain, "the cluster or the gateway is overloaded")
 	errNoReply = wire.Errorf(wire.ClusterDown, "no leader answered in time; see tutti status")

@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"sync/atomic"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -20,6 +20,13 @@ type holder interface {
 
 type turn = admission.Turn[holder]
 
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
 // endTurn starts whatever is next in a slot.
 func (c *caller) endTurn(t *turn, answered time.Time) {
 	c.mu.Lock()
@@ -30,56 +37,49 @@ func (c *caller) endTurn(t *turn, answered time.Time) {
 	}
 }
 
-// enter takes in a command that may have reached the gateway at since.
-func (c *caller) enter(uses admission.Footprint, since, now time.Time, stuck func() bool) *admission.Ticket {
-	return c.gateway.fence.Enter(c.arrival(uses, since, now, stuck))
+// Expect implements resp.Upstream. After a pause, a write may still be in its socket though its caller has given up and sent a read.
+func (c *caller) Expect(onlyReads bool) (wait time.Duration) {
+	if c.onlyReads = onlyReads; !onlyReads {
+		return 0
+	}
+	return c.gateway.pauses.untilDrained(time.Now())
 }
 
-func (c *caller) arrival(uses admission.Footprint, since, now time.Time, stuck func() bool) admission.Arrival {
+// hungUpBy is for admission.Connection.
+func (c *caller) hungUpBy(by mono.Time) bool {
+	return !c.sender.SeenAfter(by-1) && !c.sender.Connected(by)
+}
+
+// enter takes in a command. If it is a write, stuck is as in admission.Arrival.
+func (c *caller) enter(uses admission.Footprint, now time.Time, stuck func() bool) *admission.Ticket {
 	g := c.gateway
-	return admission.Arrival{Uses: uses, Connection: c.number, Since: g.pauses.instant(since), Now: g.pauses.instant(now), Stuck: stuck}
+	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), OnlyReads: c.onlyReads, Stuck: stuck})
 }
 
-// admit takes in a command, which must then be ended by reply or fail. It is first if no command of the caller is ahead of it in its slots.
-func (c *caller) admit(f *resp.Forwarded, first bool, now time.Time, stuck func() bool) {
-	since := f.Arrived
+// admit takes in a command, which must then be ended by reply or fail.
+func (c *caller) admit(f *resp.Forwarded, now time.Time) {
+	var stuck func() bool
 	if f.Writes {
-		since = c.gateway.pauses.unreadSince(f.Arrived, now)
+		stuck = func() bool { return c.sender.Gone() || f.Deaf() || c.spans.areStuck(f.Uses) }
 	}
-	if first || !f.Writes {
-		f.Ticket = c.enter(f.Uses, since, now, stuck)
-		return
-	}
-	var review bool
-	if f.Ticket, review = c.gateway.fence.Defer(&c.tail, c.arrival(f.Uses, since, now, stuck)); review {
-		c.reviewTail(admission.Stall, f.LastReply())
-	}
-}
-
-func (c *caller) reviewTail(after time.Duration, lastReply func() time.Time) {
-	time.AfterFunc(after, func() {
-		g := c.gateway
-		if again := g.fence.Review(&c.tail, g.pauses.instant(lastReply()), g.pauses.instant(time.Now())); again > 0 {
-			c.reviewTail(again, lastReply)
-		}
-	})
-}
-
-// promote is for commands that are next to be sent.
-func (g *Gateway) promote(now time.Time, commands ...*resp.Forwarded) {
-	for _, f := range commands {
-		g.fence.Promote(f.Ticket, g.pauses.instant(now))
-	}
+	f.Ticket = c.enter(f.Uses, now, stuck)
 }
 
 func (g *Gateway) reply(f *resp.Forwarded, reply []byte) {
-	wakeAll(g.fence.Leave(f.Ticket))
+	if f.Ticket != nil {
+		g.leave(f.Ticket, time.Now())
+	}
 	f.Reply(reply)
 }
 
-func (g *Gateway) fail(f *resp.Forwarded, err *wire.Error) {
-	wakeAll(g.fence.Leave(f.Ticket))
+// fail is told when the cluster last answered a command that f has waited for, which may be zero.
+func (g *Gateway) fail(f *resp.Forwarded, answered time.Time, err *wire.Error) {
+	g.leave(f.Ticket, answered)
 	f.Fail(err)
+}
+
+func (g *Gateway) leave(t *admission.Ticket, answered time.Time) {
+	wakeAll(g.fence.Leave(t, g.pauses.instant(answered)))
 }
 
 func wakeAll(wakes []func()) {
@@ -88,40 +88,46 @@ func wakeAll(wakes []func()) {
 	}
 }
 
-// A command at the fence tries to clear its way after half as long again as it has waited, within these bounds.
+// A command at the fence tries to clear its way at intervals that grow within these bounds.
 const soonestInsist, latestInsist = 5 * time.Millisecond, 100 * time.Millisecond
 
-// awaitFence calls again once, when a waiting ticket is worth another look. That is by the deadline at the latest.
-func (g *Gateway) awaitFence(t *admission.Ticket, deadline time.Time, again func()) {
-	var called atomic.Bool
-	once := func() {
-		if !called.Swap(true) {
-			again()
-		}
-	}
-	left := time.Until(deadline)
-	timer := time.AfterFunc(min(max((answerWithin-left)/2, soonestInsist), latestInsist, left), func() {
-		wakeAll(g.fence.Insist(t, g.pauses.instant(time.Now())))
-		once()
-	})
+// awaitFence calls then once the ticket has stopped waiting. The time is as for takeTurn.
+func (g *Gateway) awaitFence(t *admission.Ticket, then func(answered time.Time)) {
+	timer := g.insist(t, soonestInsist)
 	wake := func() {
 		timer.Stop()
-		once()
+		then(g.pauses.timeOf(t.Answered()))
 	}
 	if !g.fence.Await(t, wake) {
 		wake()
 	}
 }
 
-// passFence is for a read that has its connection to itself. It reports whether the way was clear by the deadline.
-func (c *caller) passFence(uses admission.Footprint, deadline time.Time) bool {
-	g, now := c.gateway, time.Now()
-	t := c.enter(uses, now, now, nil)
-	defer func() { wakeAll(g.fence.Leave(t)) }()
-	for t.Stage() == admission.Waiting && time.Now().Before(deadline) {
+func (g *Gateway) insist(t *admission.Ticket, after time.Duration) *time.Timer {
+	return time.AfterFunc(after, func() {
+		if wakeAll(g.fence.Insist(t, g.pauses.instant(time.Now()))); t.Stage() == admission.Waiting {
+			g.insist(t, min(after*3/2, latestInsist))
+		}
+	})
+}
+
+// awaitTicket is for a command that has its connection to itself. It reports whether the way was clear by the deadline.
+func (g *Gateway) awaitTicket(t *admission.Ticket, deadline time.Time) bool {
+	if t.Stage() == admission.Waiting {
 		woken := make(chan struct{})
-		g.awaitFence(t, deadline, func() { close(woken) })
-		<-woken
+		g.awaitFence(t, func(time.Time) { close(woken) })
+		select {
+		case <-woken:
+		case <-time.After(time.Until(deadline)):
+		}
 	}
 	return t.Stage() == admission.Clear
+}
+
+// passFence is awaitTicket for a read.
+func (c *caller) passFence(uses admission.Footprint, deadline time.Time) bool {
+	g := c.gateway
+	t := g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(time.Now()), OnlyReads: true})
+	defer g.leave(t, time.Time{})
+	return g.awaitTicket(t, deadline)
 }

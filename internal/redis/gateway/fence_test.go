@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -32,7 +33,7 @@ func (n *slowWay) Submit(requests []*kv.Request) {
 
 // gatewayTo serves a node on l, and returns a gateway in front of it.
 func gatewayTo(t *testing.T, n resp.Backend, l net.Listener) *Gateway {
-	server := resp.NewServer(resp.Config{Backend: n})
+	server := resp.NewServer(resp.Config{Backend: n, Flushable: true})
 	go server.Serve(l)
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
 	return startGateway(t, Config{Addrs: []string{l.Addr().String()}})
@@ -99,10 +100,10 @@ func TestACommandWaitsForAWriteThatHasYetToBeSent(t *testing.T) {
 
 func TestAReadOfAPoolWaitsForTheReleaseOfItsLastClaim(t *testing.T) {
 	n, g := startSlowWay(t)
-	c := call(t, g)
-	c.script("POOL.TAKE pool {pool}claim 1 OF 5 => [1 4]")
+	another := startGateway(t, Config{Addrs: []string{n.addr}})
+	call(t, another).script("POOL.TAKE pool {pool}claim 1 OF 5 => [1 4]")
 	n.holdsNext.Store(true)
-	c.send("DEL {pool}claim")
+	call(t, g).send("DEL {pool}claim")
 	defer n.testNode.Submit(<-n.held)
 	if !g.fences("pool") {
 		t.Error("a read would find the pool still there")
@@ -114,6 +115,49 @@ func (g *Gateway) fences(key string) bool {
 	var uses admission.Footprint
 	uses.Add(admission.Reads, []byte(key))
 	return !(&caller{gateway: g}).passFence(uses, time.Now())
+}
+
+func TestACommandWaitsForAWriteOfOtherKeysOfItsSlotWhoseCallerHasHungUp(t *testing.T) {
+	g, writer, letThrough := writeSlowly(t)
+	defer letThrough()
+	writer.Close()
+	await(t, "the slot is fenced", func() bool { return g.fences("{k}2") })
+	if g.fences("other") {
+		t.Error("another slot is fenced")
+	}
+}
+
+func TestACommandWaitsForAllOfAFlush(t *testing.T) {
+	n, g := startSlowWay(t)
+	flusher, next := call(t, g), call(t, g)
+	flusher.script("SET k v => OK")
+	n.holdsNext.Store(true)
+	flusher.send("FLUSHALL")
+	held := <-n.held
+	next.send("SET k kept GET")
+	time.AfterFunc(50*time.Millisecond, func() { n.testNode.Submit(held) })
+	next.expect("nil")
+	flusher.expect("OK")
+	next.script("GET k => kept")
+}
+
+func TestAFlushThatTheClusterRefusesStaysOutOfTheFence(t *testing.T) {
+	_, g, c := setUp(t)
+	var uses admission.Footprint
+	uses.Add(admission.Sets, []byte("k"))
+	endless := (&caller{gateway: g, connection: admission.Connection{HungUp: func(mono.Time) bool { return false }}}).enter(uses, time.Now(), nil)
+	endless.Launch()
+	c.script("FLUSHALL => ERR FLUSHALL and FLUSHDB work only...")
+}
+
+func TestAfterAPauseAReadWaitsForAWriteThatWasStillInItsSocket(t *testing.T) {
+	_, g, writer := setUp(t)
+	reader := call(t, g)
+	g.pauses.stall.Store(&gap{time.Now().Add(-2 * longestStall), time.Now().Add(700 * time.Millisecond)})
+	reader.send("GET k")
+	time.Sleep(20 * time.Millisecond)
+	writer.script("SET k late => OK")
+	reader.expect("late")
 }
 
 func TestNoCommandWaitsForAWriteOfOtherKeys(t *testing.T) {
@@ -163,26 +207,34 @@ func (n unhurried) Submit(requests []*kv.Request) {
 	n.testNode.Submit(requests)
 }
 
+// The pipeline stalls, and then takes longer than any one command may.
 func TestAReadHasNoPartOfADeepPipelineRefused(t *testing.T) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	n := unhurried{newTestNode(l)}
+	g := gatewayTo(t, n, l)
+	writer, reader := call(t, g), call(t, g)
+	reader.script("SET k v => OK")
+	const pairs = 200
+	n.mu.Lock()
+	time.AfterFunc(3*admission.Grace/2, n.mu.Unlock)
+	writer.send(append(slices.Repeat([]string{"SET k v", "GET k"}, pairs), "SET {k}seat ann")...)
+	writer.expect("OK", "v")
+	reader.script("GET k => v")
+	if !g.fences("{k}seat") {
+		t.Error("a read of the busy key has waited for the whole pipeline")
+	}
+	reader.script("GET {k}seat => ann")
+	writer.expect(append(slices.Repeat([]string{"OK", "v"}, pairs-1), "OK")...)
+}
+
+func TestAReadWaitsForTheEndOfAPipelineThatIsBeingAnswered(t *testing.T) {
+	t.Parallel()
 	l := listenAnywhere(t)
 	g := gatewayTo(t, unhurried{newTestNode(l)}, l)
 	writer, reader := call(t, g), call(t, g)
 	reader.script("SET k v => OK")
-	refusals := func() (count int) {
-		const pairs = 200
-		writer.send(slices.Repeat([]string{"SET k v", "GET k"}, pairs)...)
-		writer.expect("OK", "v")
-		reader.script("GET k => v")
-		for range pairs - 1 {
-			if writer.reply() != "OK" {
-				count++
-			}
-			writer.expect("v")
-		}
-		return count
-	}
-	// If the machine stalls just before the read, the tail is rightly fenced. That is unlikely to happen twice.
-	if first := refusals(); first > 0 && refusals() > 0 {
-		t.Errorf("%d writes were refused", first)
-	}
+	writer.send(append(slices.Repeat([]string{"SET k v", "GET k"}, 20), "SET {k}seat ann")...)
+	writer.expect("OK", "v")
+	reader.script("GET {k}seat => ann")
 }

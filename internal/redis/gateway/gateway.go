@@ -76,9 +76,7 @@ type Gateway struct {
 	places    places
 	fence     admission.Fence
 	sockets   *tcp.LocalSockets
-	// opened counts the connections so far.
-	opened  atomic.Uint32
-	sources sources
+	sources   sources
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
 	// hasty is client.Relay.Hasty. A node's clients have short timeouts, and replies come in order, so there a command must
@@ -179,8 +177,7 @@ type door struct{ *Gateway }
 // Open implements resp.Gateway.
 func (d door) Open(socket net.Conn, sender *kv.Sender, charged *fair.Account) resp.Upstream {
 	sender.HungUp = d.sockets.HangUpProbe(socket)
-	from := d.sources.join(auth.Source(socket.RemoteAddr().String()))
-	return &caller{gateway: d.Gateway, source: from, sender: sender, number: d.opened.Add(1), account: d.accounts.anonymous, charged: charged}
+	return d.newCaller(auth.Source(socket.RemoteAddr().String()), sender, d.accounts.anonymous, charged)
 }
 
 // ChecksPasswords implements resp.Gateway. A cluster has passwords exactly if it has TLS.

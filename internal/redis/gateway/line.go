@@ -112,16 +112,13 @@ func (l *line) takeArrivals() {
 // deadline returns when a command must be answered. Time that it spends behind commands which are
 // being served is not held against it, or a long pipeline could fail on a healthy cluster.
 func (l *line) deadline(f *resp.Forwarded) time.Time {
-	g, from := l.caller.gateway, f.Arrived
-	if l.answered.After(from) {
-		from = l.answered
-	}
+	g, from := l.caller.gateway, later(f.Arrived, l.answered)
 	return from.Add(f.Doubt.Left(g.pauses.instant(from), g.answerBy(from).Sub(from)))
 }
 
 // takeTurn implements holder.
 func (l *line) takeTurn(answered time.Time) {
-	l.answered = answered
+	l.answered = later(l.answered, answered)
 	l.advance()
 }
 
@@ -142,7 +139,6 @@ func (l *line) advance() {
 			l.obstacle = account.lastTrouble()
 		}
 		l.failHopeless(now)
-		l.caller.gateway.promote(now, nextRun(l.waiting)...)
 		fenced := len(l.waiting) > 0 && l.waiting[0].Ticket.Stage() == admission.Waiting
 		if cluster == nil || len(l.waiting) == 0 || fenced {
 			l.caller.leave(&l.place, 0)
@@ -153,7 +149,7 @@ func (l *line) advance() {
 		case cluster == nil:
 			time.AfterFunc(l.retryPause(now), l.advance)
 		case fenced:
-			l.caller.gateway.awaitFence(l.waiting[0].Ticket, l.deadline(l.waiting[0]), l.advance)
+			l.caller.gateway.awaitFence(l.waiting[0].Ticket, l.takeTurn)
 		case !l.findPlace(cluster):
 			go l.awaitPlace(cluster)
 		case !l.prepare(now):
@@ -210,18 +206,20 @@ func (l *line) failHopeless(now time.Time) {
 		if f.Ticket.Stage() != admission.Passed && now.Before(l.deadline(f)) {
 			break
 		}
-		l.caller.gateway.fail(f, neverSent(f.Ticket, l.obstacle))
+		l.fail(f, neverSent(f.Ticket, l.obstacle))
 		failed++
 	}
 	l.dropFirst(failed)
 }
+
+func (l *line) fail(f *resp.Forwarded, err *wire.Error) { l.caller.gateway.fail(f, l.answered, err) }
 
 // failWhere ends the commands for which reason returns an error. No run may be under way.
 func (l *line) failWhere(reason func(*resp.Forwarded) *wire.Error) {
 	l.waiting = slices.DeleteFunc(l.waiting, func(f *resp.Forwarded) bool {
 		err := reason(f)
 		if err != nil {
-			l.caller.gateway.fail(f, err)
+			l.fail(f, err)
 		}
 		return err != nil
 	})
@@ -341,7 +339,7 @@ func (l *line) gotReplies(replies [][]byte) {
 	over := admission.Settle(run)
 	for i, sent := range run[:over] {
 		if sent.Fate == admission.Unknown {
-			l.caller.gateway.fail(l.waiting[i], errUnknown)
+			l.fail(l.waiting[i], errUnknown)
 		} else {
 			l.justAnswered = true
 			l.caller.gateway.reply(l.waiting[i], replies[i])
@@ -373,7 +371,7 @@ func (l *line) makeRoom(tooBig *wire.Error) {
 			// A few bytes of requests can stand for gigabytes of replies.
 			l.failWhere(func(*resp.Forwarded) *wire.Error { return errHungUp })
 		} else if err != nil {
-			l.caller.gateway.fail(l.waiting[0], err)
+			l.fail(l.waiting[0], err)
 			l.dropFirst(1)
 		}
 		l.advance()

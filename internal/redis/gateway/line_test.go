@@ -187,14 +187,13 @@ func TestWritesThatSatOutAPauseAreRefused(t *testing.T) {
 	}
 }
 
-func TestWhatIsReadAfterAShortPauseMayBeAsOldAsThePause(t *testing.T) {
+func TestAfterAShortPauseReadsWaitUntilTheSocketsHaveBeenRead(t *testing.T) {
 	p := newPauseWatch(discard)
-	woke := p.start.Add(2 * admission.Grace)
-	before := p.unreadSince(woke, woke)
+	woke := p.start.Add(2 * longestStall)
+	calm, unnoticed := p.untilDrained(p.start.Add(pulseEvery)), p.untilDrained(woke)
 	p.beat(woke)
-	later := woke.Add(drainTime)
-	if !before.Equal(p.start) || !p.unreadSince(woke, woke).Equal(p.start) || !p.unreadSince(later, later).Equal(later) {
-		t.Error("just the pause's backlog must count as old")
+	if calm != 0 || unnoticed != drainTime || p.untilDrained(woke.Add(drainTime/2)) != drainTime/2 || p.untilDrained(woke.Add(drainTime)) != 0 {
+		t.Error("reads must wait for just the pause's backlog")
 	}
 }
 

@@ -3,18 +3,18 @@ package gateway
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/admission"
 )
 
 const (
 	pulseEvery = 100 * time.Millisecond
 	// longestGap is the longest that the process may stand still without it counting as a pause.
 	longestGap = time.Second
+	// longestStall is the longest that it may do so without reads having to wait for the writes in the sockets.
+	longestStall = 250 * time.Millisecond
 	// drainTime is how long it takes, after a pause, to read what has waited in the sockets.
 	drainTime = 200 * time.Millisecond
 )
@@ -26,7 +26,7 @@ type pauseWatch struct {
 	start time.Time
 	// pulse is when the process was last seen to run.
 	pulse atomic.Pointer[time.Time]
-	// pause is the last gap of over longestGap, and stall the last of over admission.Grace. Each is nil until then.
+	// pause is the last gap of over longestGap, and stall the last of over longestStall. Each is nil until then.
 	pause, stall atomic.Pointer[gap]
 	count        atomic.Uint64
 }
@@ -49,6 +49,11 @@ func (g *gap) mayHaveHeld(received time.Time) bool { return g != nil && received
 // instant puts a time on the clock that callers' senders go by. To them zero is "never", so it starts well above that.
 func (p *pauseWatch) instant(t time.Time) mono.Time { return mono.Time(t.Sub(p.start) + time.Second) }
 
+// timeOf undoes instant.
+func (p *pauseWatch) timeOf(t mono.Time) time.Time {
+	return p.start.Add(time.Duration(t) - time.Second)
+}
+
 func (p *pauseWatch) run(ctx context.Context) {
 	ticker := time.NewTicker(pulseEvery)
 	defer ticker.Stop()
@@ -65,7 +70,7 @@ func (p *pauseWatch) run(ctx context.Context) {
 func (p *pauseWatch) beat(now time.Time) {
 	// A gap is noted before the pulse, so that whoever asks sees one sign of it or the other.
 	last := &gap{*p.pulse.Load(), now}
-	if last.length() > admission.Grace {
+	if last.length() > longestStall {
 		p.stall.Store(last)
 	}
 	if last.length() > longestGap {
@@ -81,15 +86,13 @@ func (p *pauseWatch) sleptOn(received, now time.Time) bool {
 	return gap{*p.pulse.Load(), now}.length() > longestGap || p.pause.Load().mayHaveHeld(received)
 }
 
-// unreadSince returns when a command that seems to have arrived at the given time may really have done so.
-func (p *pauseWatch) unreadSince(arrived, now time.Time) time.Time {
-	stall := gap{*p.pulse.Load(), now}
-	if stall.length() <= admission.Grace {
-		last := p.stall.Load()
-		if !last.mayHaveHeld(arrived) {
-			return arrived
-		}
-		stall = *last
+// untilDrained returns for how much longer the sockets may hold commands that have sat out a stall.
+func (p *pauseWatch) untilDrained(now time.Time) time.Duration {
+	if (gap{*p.pulse.Load(), now}).length() > longestStall {
+		return drainTime
 	}
-	return slices.MinFunc([]time.Time{arrived, stall.from}, time.Time.Compare)
+	if last := p.stall.Load(); last.mayHaveHeld(now) {
+		return drainTime - now.Sub(last.to)
+	}
+	return 0
 }

@@ -3,7 +3,9 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/brightgate/tutti/client"
@@ -23,7 +25,7 @@ type span struct {
 	room  int
 	call  client.Call
 	turns []turn
-	// awaited counts the turns that have not come. Until it is zero, it and answered are under the caller's lock.
+	// awaited counts the turns that have not come, or else a wait at the fence. Until it is zero, it and answered are under the caller's lock.
 	awaited int
 	// answered is as in a line.
 	answered time.Time
@@ -44,7 +46,7 @@ func (c *caller) Span(f *resp.Forwarded, call command.Call) {
 			s.awaited++
 		}
 	}
-	c.admit(f, s.awaited == 1, time.Now(), func() bool { return f.Deaf() || s.call.MetOutage() })
+	c.admit(f, time.Now())
 	c.mu.Unlock()
 	s.takeTurn(f.Arrived)
 }
@@ -52,9 +54,7 @@ func (c *caller) Span(f *resp.Forwarded, call command.Call) {
 // takeTurn implements holder.
 func (s *span) takeTurn(answered time.Time) {
 	s.caller.mu.Lock()
-	if answered.After(s.answered) {
-		s.answered = answered
-	}
+	s.answered = later(s.answered, answered)
 	s.awaited--
 	starts := s.awaited == 0
 	s.caller.mu.Unlock()
@@ -67,7 +67,6 @@ func (s *span) start() {
 	c, f := s.caller, s.command
 	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
 	s.call.Timeout = time.Until(deadline)
-	c.gateway.promote(time.Now(), f)
 	switch stage := f.Ticket.Stage(); {
 	case s.call.Timeout <= 0 && cluster == nil:
 		s.fail(notApplied(c.account.lastTrouble()))
@@ -76,16 +75,18 @@ func (s *span) start() {
 	case cluster == nil:
 		time.AfterFunc(retryAfter, s.start)
 	case stage == admission.Waiting:
-		c.gateway.awaitFence(f.Ticket, deadline, s.start)
+		s.awaited++
+		c.gateway.awaitFence(f.Ticket, s.takeTurn)
 	default:
 		s.call.Span(client.Span{Args: s.args, Room: s.room, Sender: s, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
+		c.spans.add(s)
 		cluster.Start(&s.call)
 	}
 }
 
 // Waiting implements client.Sender.
-func (s *span) Waiting(now time.Time) bool {
-	return s.hindrance(now) == nil && s.command.Ticket.Launch()
+func (s *span) Waiting(time.Time) bool {
+	return s.command.Ticket.Launch() && s.hindrance(time.Now()) == nil
 }
 
 func (s *span) hindrance(now time.Time) *wire.Error {
@@ -118,11 +119,17 @@ func (s *span) ended() {
 }
 
 func (s *span) fail(err *wire.Error) {
-	s.caller.gateway.fail(s.command, err)
+	answered := s.answered
+	if s.command.Ticket.Stage() != admission.Launched {
+		// One slot may have taken all of its time. Those who have waited for it in others must have some left.
+		answered = later(answered, time.Now().Add(-admission.Patience))
+	}
+	s.caller.gateway.fail(s.command, answered, err)
 	s.endTurns(s.answered)
 }
 
 func (s *span) endTurns(answered time.Time) {
+	s.caller.spans.remove(s)
 	for i := range s.turns {
 		s.caller.endTurn(&s.turns[i], answered)
 	}
@@ -137,6 +144,50 @@ func (s *span) roomMade(waited bool, err *wire.Error) {
 	} else {
 		s.start()
 	}
+}
+
+// startedSpans has a caller's spans that are under way, by slot. No other lock is taken under its own.
+type startedSpans struct {
+	mu     sync.Mutex
+	bySlot map[int]startedSpan
+}
+
+type startedSpan struct {
+	call  *client.Call
+	since time.Time
+}
+
+func (started *startedSpans) add(s *span) {
+	started.mu.Lock()
+	defer started.mu.Unlock()
+	if started.bySlot == nil {
+		started.bySlot = map[int]startedSpan{}
+	}
+	for i := range s.turns {
+		started.bySlot[s.turns[i].Slot] = startedSpan{&s.call, s.answered}
+	}
+}
+
+func (started *startedSpans) remove(s *span) {
+	started.mu.Lock()
+	defer started.mu.Unlock()
+	for i := range s.turns {
+		delete(started.bySlot, s.turns[i].Slot)
+	}
+	if len(started.bySlot) == 0 {
+		started.bySlot = nil
+	}
+}
+
+// areStuck reports whether a command is, or is behind, a span that has been told that one of its slots is down,
+// or has had so much of its time that those who wait for it in other slots would soon have none.
+func (started *startedSpans) areStuck(uses admission.Footprint) bool {
+	started.mu.Lock()
+	defer started.mu.Unlock()
+	return slices.ContainsFunc(uses, func(u admission.Use) bool {
+		s, found := started.bySlot[u.Slot()]
+		return found && (s.call.MetOutage() || time.Since(s.since) > admission.Patience)
+	})
 }
 
 // writeSpanned encodes the reply of a client.Span, in which only a status is a string outside an array.

@@ -97,9 +97,6 @@ func question(cluster surveyed, ensemble, writes int, args command.Args, done fu
 // askAll sends a command with one argument to many ensembles at once, and returns their replies, which are integers.
 // An argument belongs to the ensemble that has its quotient by perEnsemble.
 func askAll(cluster surveyed, name string, writes int, arguments []uint64, perEnsemble uint64) ([]int, *wire.Error) {
-	if err := cluster.settle(0, cluster.ensembles); err != nil {
-		return nil, err
-	}
 	numbers, failures := make([]int, len(arguments)), make([]*wire.Error, len(arguments))
 	calls := make([]*client.Call, len(arguments))
 	var answered sync.WaitGroup
@@ -122,6 +119,9 @@ func askAll(cluster surveyed, name string, writes int, arguments []uint64, perEn
 // Count implements resp.Upstream. Each ensemble is counted at an instant of its own.
 func (c *caller) Count(arrived time.Time) (total int, err *wire.Error) {
 	err = c.survey(arrived, func(cluster surveyed) *wire.Error {
+		if err := cluster.settle(0, cluster.ensembles); err != nil {
+			return err
+		}
 		all := make([]uint64, cluster.ensembles)
 		for i := range all {
 			all[i] = uint64(i)
@@ -135,22 +135,40 @@ func (c *caller) Count(arrived time.Time) (total int, err *wire.Error) {
 	return total, err
 }
 
-// Ensembles implements resp.Upstream.
-func (c *caller) Ensembles(arrived time.Time) (count int, err *wire.Error) {
-	err = c.survey(arrived, func(cluster surveyed) *wire.Error {
-		count = cluster.ensembles
-		return nil
+// Flush implements resp.Upstream. All its steps are one write to the fence.
+func (c *caller) Flush(arrived time.Time) *wire.Error {
+	g := c.gateway
+	return c.survey(arrived, func(cluster surveyed) *wire.Error {
+		if err := cluster.checkFlushable(); err != nil {
+			return err
+		}
+		var uses admission.Footprint
+		uses.AddEverything()
+		f := &resp.Forwarded{Received: arrived, Ticket: c.enter(uses, time.Now(), nil)}
+		defer func() { g.leave(f.Ticket, time.Now()) }()
+		if !g.awaitTicket(f.Ticket, cluster.deadline) || !f.Ticket.Launch() {
+			return errFenced
+		}
+		now := time.Now()
+		if err := c.mayWrite(f, g.pauses.instant(now), now); err != nil {
+			return err
+		}
+		return resp.FlushCluster(cluster.ensembles, func(cursors []uint64) ([]int, *wire.Error) {
+			cluster.deadline = g.answerBy(time.Now())
+			return askAll(cluster, "TUTTI.FLUSH", 1, cursors, resp.ScanPlaces)
+		})
 	})
-	return count, err
 }
 
-// Flush implements resp.Upstream.
-func (c *caller) Flush(arrived time.Time, cursors []uint64) (places []int, err *wire.Error) {
-	err = c.survey(arrived, func(cluster surveyed) (err *wire.Error) {
-		places, err = askAll(cluster, "TUTTI.FLUSH", 1, cursors, resp.ScanPlaces)
+// checkFlushable keeps a FLUSHALL that the cluster refuses from holding up every other command. It sends a step
+// without a cursor, of which a node complains only if it would have run the step.
+func (s surveyed) checkFlushable() *wire.Error {
+	ended := make(chan *wire.Error, 1)
+	s.Start(question(s, 0, 0, command.Args{[]byte("TUTTI.FLUSH"), []byte("none")}, func(_ []byte, err *wire.Error) { ended <- err }))
+	if err := cmp.Or(<-ended, errMalformed); err.Text != command.ErrInteger.Text {
 		return err
-	})
-	return places, err
+	}
+	return nil
 }
 
 // Scan implements resp.Upstream. Its cursors are the nodes' own, and good on any gateway.

@@ -41,10 +41,8 @@ type executor interface {
 	dbsize() *wire.Error
 	scan(cursor uint64, o scanOptions, options command.Args) *wire.Error
 	subscribe(args command.Args) *wire.Error
-	// flushable returns the ensembles that FLUSHALL empties. flushFrom deletes some keys from each cursor on, and
-	// returns the next place in each one's ensemble.
-	flushable() ([]int, *wire.Error)
-	flushFrom(cursors []uint64) ([]int, *wire.Error)
+	// flushAll deletes every key that it can reach.
+	flushAll() *wire.Error
 	// timeOfDay returns the fleet's.
 	timeOfDay() (kv.Wall, *wire.Error)
 	// wait returns the keys' entries, for answerWait, once one of them differs, or nil if none does at the end.

@@ -3,7 +3,6 @@ package resp
 import (
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -40,15 +39,7 @@ func serveFlush(c *conn, args command.Args) *wire.Error {
 		return command.ErrSyntax
 	}
 	c.settle()
-	ensembles, err := c.executor.flushable()
-	// The second pass is for the pools that the first has met before their claims.
-	for pass := 0; pass < 2 && err == nil; pass++ {
-		for some := range slices.Chunk(ensembles, flushesAtOnce) {
-			if err == nil {
-				err = flushEnsembles(c.executor, some)
-			}
-		}
-	}
+	err := c.executor.flushAll()
 	if err != nil && err.Code != wire.Err {
 		// The other codes would say that nothing has changed, or that nothing more will.
 		return wire.Errorf(wire.Err, "only some keys may have been deleted, so send it again: %s", err.Text)
@@ -56,13 +47,37 @@ func serveFlush(c *conn, args command.Args) *wire.Error {
 	return confirm(c.out, err)
 }
 
-func flushEnsembles(x executor, ensembles []int) *wire.Error {
+// FlushStep deletes some keys from each cursor on, and returns the places at which to go on, as TUTTI.FLUSH does.
+type FlushStep func(cursors []uint64) ([]int, *wire.Error)
+
+// FlushCluster empties all of so many ensembles.
+func FlushCluster(ensembles int, step FlushStep) *wire.Error {
+	all := make([]int, ensembles)
+	for ensemble := range all {
+		all[ensemble] = ensemble
+	}
+	return step.empty(all)
+}
+
+func (step FlushStep) empty(ensembles []int) *wire.Error {
+	// The second pass is for the pools that the first has met before their claims.
+	for range 2 {
+		for some := range slices.Chunk(ensembles, flushesAtOnce) {
+			if err := step.pass(some); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (step FlushStep) pass(ensembles []int) *wire.Error {
 	var cursors []uint64
 	for _, ensemble := range ensembles {
 		cursors = append(cursors, uint64(ensemble)*ScanPlaces)
 	}
 	for len(cursors) > 0 {
-		places, err := x.flushFrom(cursors)
+		places, err := step(cursors)
 		if err != nil {
 			return err
 		}
@@ -77,16 +92,17 @@ func flushEnsembles(x executor, ensembles []int) *wire.Error {
 	return nil
 }
 
-func (l *local) flushable() (led []int, _ *wire.Error) {
+func (l *local) flushAll() *wire.Error {
 	if !l.server.Flushable {
-		return nil, errNoFlush
+		return errNoFlush
 	}
+	var led []int
 	for ensemble, leader := range l.server.Backend.Routes().Leaders {
 		if leader.Node == l.server.Backend.Self() {
 			led = append(led, ensemble)
 		}
 	}
-	return led, nil
+	return FlushStep(l.flushFrom).empty(led)
 }
 
 func (l *local) flushFrom(cursors []uint64) ([]int, *wire.Error) {
@@ -114,14 +130,4 @@ func flushPage(l *local, args command.Args) *wire.Error {
 	return err
 }
 
-func (g *forwarder) flushable() (all []int, _ *wire.Error) {
-	count, err := g.upstream.Ensembles(g.arrival())
-	for ensemble := range count {
-		all = append(all, ensemble)
-	}
-	return all, err
-}
-
-func (g *forwarder) flushFrom(cursors []uint64) ([]int, *wire.Error) {
-	return g.upstream.Flush(time.Now(), cursors)
-}
+func (g *forwarder) flushAll() *wire.Error { return g.upstream.Flush(g.arrival()) }

@@ -55,6 +55,8 @@ type Upstream interface {
 	Bundle(read *Pipelined) bool
 	// Span starts a request whose keys are in several slots, and has no Encoded. It keeps the arguments.
 	Span(f *Forwarded, call command.Call)
+	// Expect says whether the input in hand has only reads, as far as it has been parsed. It returns how long those must wait.
+	Expect(onlyReads bool) time.Duration
 	// TimeOfDay returns the fleet's.
 	TimeOfDay(arrived time.Time) (kv.Wall, *wire.Error)
 	// CutOff comes before the socket is closed with requests unfinished. It alone may be called on any goroutine.
@@ -70,10 +72,8 @@ type Upstream interface {
 	Subscribe(prefix string, borrow func(bytes int) bool) (Subscription, *wire.Error)
 	// Count returns the number of keys in the cluster.
 	Count(arrived time.Time) (int, *wire.Error)
-	// Ensembles returns how many the cluster has.
-	Ensembles(arrived time.Time) (int, *wire.Error)
-	// Flush returns the replies to a TUTTI.FLUSH of each cursor.
-	Flush(arrived time.Time, cursors []uint64) ([]int, *wire.Error)
+	// Flush empties the cluster, by FlushCluster.
+	Flush(arrived time.Time) *wire.Error
 	// Scan continues a SCAN of the cluster, and tries to find count keys. Options are SCAN's own, and slot is as in ScanSpan.
 	Scan(arrived time.Time, cursor uint64, count, slot int, options command.Args) (next uint64, keys [][]byte, err *wire.Error)
 }
@@ -205,9 +205,6 @@ func (f *Forwarded) Deaf() bool {
 	return r.writing.Load() && time.Since(r.lastSent()) >= after && f.request.conn.forwarder.roomless.Load() > 0
 }
 
-// LastReply returns a function that tells when the caller was last sent a reply. That may outlive the command.
-func (f *Forwarded) LastReply() func() time.Time { return f.request.conn.replies.lastSent }
-
 // Reserve makes room for a reply of the given size, and then calls done on a goroutine of its own.
 // If the connection has much waiting already, that is only when all earlier replies have been sent.
 // So a caller that does not read its replies holds up nobody else, and holds little memory.
@@ -275,9 +272,9 @@ type forwarder struct {
 	// bundled counts the reads that upstream has taken and not started. filling is their latest batch, or nil if a request has followed it.
 	bundled int
 	filling *readBatch
-	// pipelines is set if the input in hand has several requests.
-	pipelines bool
-	lengths   replyLengths
+	// pipelines is set if the input in hand has several requests, and writes if one of them may write.
+	pipelines, writes bool
+	lengths           replyLengths
 	// received is when input was last read, and overdue is set, on any goroutine, if a request has failed since.
 	received time.Time
 	overdue  atomic.Bool
@@ -290,10 +287,20 @@ type forwarder struct {
 func (g *forwarder) noteInput() {
 	g.received = g.conn.arrived.Add(-g.conn.waited())
 	g.overdue.Store(false)
-	g.pipelines = false
+	g.pipelines, g.writes = false, false
 }
 
-func (g *forwarder) prepare(a *lookahead) { g.pipelines = g.pipelines || len(a.requests) > 1 }
+func (g *forwarder) prepare(a *lookahead) {
+	g.pipelines = g.pipelines || len(a.requests) > 1
+	for i := range a.requests {
+		if spec := a.requests[i].call.Spec; spec != nil && (spec.Writes || spec.Name == "exec") {
+			g.writes = true
+		}
+	}
+	if wait := g.upstream.Expect(!g.writes); wait > 0 {
+		betweenBatches(g.conn, func() { time.Sleep(wait) })
+	}
+}
 
 // A gateway has no transaction of the store's, and no scripts that wait for a commit.
 func (*forwarder) slim()            {}

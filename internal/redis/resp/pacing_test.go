@@ -103,6 +103,7 @@ func (g *fakeGateway) Open(net.Conn, *kv.Sender, *fair.Account) Upstream { retur
 func (g *fakeGateway) ChecksPasswords() bool                             { return false }
 func (g *fakeGateway) Address(net.Conn) (string, int)                    { return "", 0 }
 func (g *fakeGateway) Bundle(*Pipelined) bool                            { return false }
+func (g *fakeGateway) Expect(bool) time.Duration                         { return 0 }
 func (g *fakeGateway) CutOff()                                           {}
 func (g *fakeGateway) Close()                                            {}
 func (g *fakeGateway) Logout()                                           {}

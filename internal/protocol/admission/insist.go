@@ -1,0 +1,95 @@
+package admission
+
+import (
+	"math"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+)
+
+// fewClients is how many are asked for the sake of one command that has just arrived. Each question is a system call.
+const fewClients = 8
+
+// callRoll asks the clients of the launched writes of a queue whether they are there, unless they are too many.
+// If all are, commands that had arrived by now need not wait for those writes as such.
+func (f *Fence) callRoll(name uint64, now mono.Time, most int) {
+	clients := make([]*Connection, 0, fewClients+1)
+	f.mu.Lock()
+	q := f.queues[name]
+	due := q != nil && q.calledAt < now
+	if due {
+		q.calledAt = now
+		for e := q.launched.first; e != nil && len(clients) <= most; e = e.next {
+			if e.previous == nil || e.previous.ticket.from != e.ticket.from {
+				clients = append(clients, e.ticket.from)
+			}
+		}
+	}
+	f.mu.Unlock()
+	if !due || len(clients) > most {
+		return
+	}
+	for _, c := range clients {
+		if c.HungUp(now) {
+			return
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	q.presentAt = max(q.presentAt, now)
+}
+
+// Insist must be called from time to time for a command that is kept waiting. It takes out of its way the writes
+// of other keys whose clients are there, those whose Patience is up, and those that are stuck, which are Passed.
+func (f *Fence) Insist(t *Ticket, now mono.Time) (wakes []func()) {
+	queues := f.inTheWay(t, now)
+	for _, q := range queues {
+		if q.class == allInSlot {
+			f.callRoll(q.name, now, math.MaxInt)
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, q := range queues {
+		for _, write := range q.passStuck() {
+			write.answered = max(write.answered, now.Add(-Patience)) // This leaves those who waited for it some time.
+			if write.wake != nil {
+				wakes = append(wakes, write.wake)
+			}
+			wakes = f.remove(write, wakes)
+		}
+		for !q.class.isOfKey() && q.taken.hasAnyUpTo(now.Add(-Patience)) {
+			q.taken.first.unlink()
+		}
+		wakes = f.release(q, wakes)
+	}
+	return wakes
+}
+
+// inTheWay returns the queues in which a ticket waits. However many ask, each is returned only so often.
+func (f *Fence) inTheWay(t *Ticket, now mono.Time) (queues []*queue) {
+	const every = 2 * time.Millisecond
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for e := t.entries; e != nil; e = e.sibling {
+		if q := e.queue; e.list != nil && e.list != &q.taken && e.list != &q.launched && now.Sub(q.insistedAt) >= every {
+			q.insistedAt = now
+			queues = append(queues, q)
+		}
+	}
+	return queues
+}
+
+// passStuck marks as Passed the stuck writes that somebody waits for, and returns them.
+func (q *queue) passStuck() (passed []*Ticket) {
+	for kind := range forAbsent {
+		last := q.waits[kind].last
+		for e := q.awaitedBy(kind).first; e != nil && last != nil && e.at <= last.at; e = e.next {
+			w := e.ticket
+			if w.Stage() != Launched && w.stuck != nil && w.stuck() && w.pass() {
+				passed = append(passed, w)
+			}
+		}
+	}
+	return passed
+}

@@ -1,0 +1,86 @@
+package admission
+
+import (
+	"sync/atomic"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+)
+
+// Ticket is a command's stay in a Fence. The nil Ticket is that of a read which has passed at once.
+type Ticket struct {
+	fence *Fence
+	stage atomic.Uint32
+	// deep is set if it came beyond its connection's Depth, and launched once it has been Launched.
+	deep, launched bool
+	// entered is the time, made unique.
+	entered, answered mono.Time
+	// awaited counts its entries that are waits.
+	awaited int
+	entries *entry
+	wake    func()
+
+	// These are a write's.
+	from  *Connection
+	uses  Footprint
+	stuck func() bool
+}
+
+// Stage is how far a Ticket has got.
+type Stage uint32
+
+const (
+	// Waiting means that an earlier write may still apply.
+	Waiting Stage = iota
+	// Clear means that the command may be sent.
+	Clear
+	// Launched means that the write may be on its way.
+	Launched
+	// Passed means that the command must never be sent: it was stuck in the way of a later one, or has left.
+	Passed
+)
+
+// Stage returns the ticket's.
+func (t *Ticket) Stage() Stage {
+	if t == nil {
+		return Clear
+	}
+	return Stage(t.stage.Load())
+}
+
+func (t *Ticket) move(from, to Stage) bool { return t.stage.CompareAndSwap(uint32(from), uint32(to)) }
+
+func (t *Ticket) pass() bool { return t.move(Waiting, Passed) || t.move(Clear, Passed) }
+
+// Answered is for a ticket that has stopped Waiting. It returns the latest time with which a write in its way left.
+// The command's own time starts afresh then.
+func (t *Ticket) Answered() mono.Time {
+	t.fence.mu.Lock()
+	defer t.fence.mu.Unlock()
+	return t.answered
+}
+
+// Launch must come before whatever could make a write apply, and before the last look for its client's hang-up.
+// It reports whether the write may be sent.
+func (t *Ticket) Launch() bool {
+	if t == nil || t.uses == nil {
+		return t.Stage() == Clear
+	}
+	f := t.fence
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if t.move(Clear, Launched) && !t.launched {
+		t.launched = true
+		for u, class := range t.uses.classes {
+			q := f.queueFor(u, class)
+			q.launched.add(q, t, f.latest)
+		}
+	}
+	return t.Stage() == Launched
+}
+
+// Land undoes Launch, once what was sent has applied or never will.
+func (t *Ticket) Land() {
+	if t != nil {
+		t.move(Launched, Clear)
+	}
+}

@@ -139,10 +139,12 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W64](w64-take-from-an-ended-pool.md) | a take committed after its pool had ended |
 | [W65](w65-script-mixes-two-instants.md) | a script had the clock of its start and the keys of its end |
 | [W66](w66-short-foundings.md) | `init` founded ensembles short of peers |
+| [W67](w67-pools-and-flushes.md) | two writes that the fence did not see |
 | [W70](w70-refused-commands.md) | a command that had been refused took effect later |
 | [W71](w71-unknown-nodes-at-new-machines.md) | unknown nodes went on selling beside a new root |
 | [W72](w72-a-gateways-hosts.md) | a gateway forgot its cluster when its hosts changed |
 | [W73](w73-backup-before-the-verdicts.md) | a backup from before the verdicts dropped confirmed baskets |
+| [W74](w74-other-keys-of-a-slot.md) | a command passed a hung-up caller's write of other keys |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
 | [S26](s26-others-replies.md) | one user's saved replies were held against the others (partly open) |
 | [S27](s27-overwrites-wedge-a-disk.md) | overwrites used the last block of a full disk (partly open) |
@@ -165,7 +167,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S47 and S48](fence-held-by-stuck-writes.md) | writes that could not be sent held up healthy slots |
 | [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
 | [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |
-| [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (partly open) |
+| [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (open only beside 0.3.0) |
 | [S60](s60-logins-that-are-always-late.md) | a gateway's queue of logins never recovered |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
@@ -182,6 +184,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R47 and R48](r47-first-steps.md) | Ctrl-C left a node of `tutti dev` running, and the tutorial failed after the README |
 | [R53](r53-reads-of-busy-pools.md) | reads of busy pools ran out of time |
 | [R54](r54-open-with-ensembles-unheard.md) | `tutti open` passed while unresolved requests were out of reach |
+| [R60](r60-writes-after-a-pause.md) | fresh writes were refused after a pause |
 | [R62](r62-replacement-that-pauses.md) | a replacement that paused while it was filled stayed almost empty |
 | [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |
 | [L4](l4-holds-end-in-parts.md) | a hold across slots ends in parts (partly open) |

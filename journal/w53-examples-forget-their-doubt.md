@@ -11,3 +11,7 @@ after a refusal or `OOM`. That costs one read for each refused hold.
 We first turned ioredis's resending off instead. The audit's program, which relies on it, then failed, and the example was right only with that setting.
 
 **Tests.** `clients.TestABasketNeverDeniesAStepThatItHasMade` and `clients.TestAConfirmThatFailsDoesNotDenyTheSale`, each in both languages.
+
+## Clients that decode replies differently
+
+A later independent test gave the two baskets clients with other options. With redis-py's `decode_responses`, a repeated confirm denied its own sale, since text never equals bytes. With ioredis's `stringNumbers`, every refusal passed for a success, since the text "0" counts as true. Both now convert what they are given. The other examples make their own clients. `clients.TestABasketIsRightHoweverItsClientDecodesReplies` failed for both before.

@@ -30,7 +30,7 @@ export async function submit(tutti, clauses) {
   const deadline = performance.now() + RETRY_MS;
   for (let isFirst = true; ; isFirst = false) {
     try {
-      const [applied, failed] = /** @type {number[]} */ (await tutti.call("CAS.DO", request));
+      const [applied, failed] = /** @type {number[]} */ (await tutti.call("CAS.DO", request)).map(Number); // A client may give numbers as text.
       return applied ? null : clauses[failed - 1];
     } catch (error) {
       const isLasting = error instanceof ReplyError && !/^(TIMEOUT|NOTAPPLIED)/.test(error.message);

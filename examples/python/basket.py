@@ -82,9 +82,11 @@ class Basket:
 
     def _is_in(self, states: list[str]) -> bool:
         try:
-            return self.tutti.get(self.keys[-1]) in [f"{state}:{self.id}".encode() for state in states]
+            value = self.tutti.get(self.keys[-1])
         except redis.RedisError as error:
             raise OutcomeUnknown("an earlier call may have made this step, so repeat it") from error
+        # The client may or may not decode its replies.
+        return (value.decode() if isinstance(value, bytes) else value) in [f"{state}:{self.id}" for state in states]
 
 
 if __name__ == "__main__":

@@ -465,3 +465,36 @@ func TestAConfirmThatFailsDoesNotDenyTheSale(t *testing.T) {
 		}
 	}
 }
+
+// These give a basket a client that decodes replies in another way than by default.
+const (
+	decodingInPython = `
+import sys, redis
+sys.dont_write_bytecode = True
+sys.path.insert(0, "../../examples/python")
+from basket import Basket
+tutti = redis.from_url("redis://" + sys.argv[1], decode_responses=True)
+ann, bob = (Basket(tutti, "python" + fan, ["{python}1"], "{floor}", 0) for fan in ("ann", "bob"))
+print(*("no" if step() else "yes" for step in (ann.hold, ann.hold, ann.confirm, ann.confirm, bob.hold, bob.confirm)))
+`
+	decodingInJavaScript = `
+import { Basket } from "../../examples/javascript/basket.js";
+import { createRequire } from "node:module";
+const { Redis } = createRequire(process.cwd() + "/../../examples/javascript/")("ioredis");
+const tutti = new Redis(process.argv[1], { stringNumbers: true });
+const [ann, bob] = ["ann", "bob"].map((fan) => new Basket(tutti, "javascript" + fan, ["{javascript}1"], "{floor}", 0));
+const failures = [await ann.hold(), await ann.hold(), await ann.confirm(), await ann.confirm(), await bob.hold(), await bob.confirm()];
+console.log(...failures.map((failed) => (failed === null ? "yes" : "no")));
+tutti.disconnect();
+`
+)
+
+func TestABasketIsRightHoweverItsClientDecodesReplies(t *testing.T) {
+	t.Parallel()
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
+	for _, argv := range [][]string{{python, "-c", decodingInPython, gateway}, {"node", "--input-type=module", "-e", decodingInJavaScript, gateway}} {
+		if out := run(t, argv...); out != "yes yes yes yes no no\n" {
+			t.Errorf("%s printed:\n%s", argv[0], out)
+		}
+	}
+}

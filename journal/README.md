@@ -54,6 +54,8 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [kept-watches](kept-watches.md), [loud-outages](loud-outages.md) | ten libraries and their `WATCH`; an error that phpredis took for an absent key |
 | [orphans](orphans.md), [extending-a-hold](extending-a-hold.md) | a stock client's timeout made final at a gateway; more time for a fan |
 | [admission](admission.md) | one way through a gateway: the fence, order and doubt, and what they cost; it replaces the orphans |
+| [fence-that-waits](fence-that-waits.md) | a gateway's commands wait for earlier writes, where they used to refuse them |
+| [steering](steering.md) | nodes forward their stock clients' commands around a change of leader |
 | [declared-watches](declared-watches.md) | `WATCH` only after a declaration that is sure to be repeated; it replaces the kept watches |
 | [current-evidence](current-evidence.md) | what it takes to give leave to stop, empty or give up a node |
 | [remembering-the-cluster](remembering-the-cluster.md) | a guard against a second `init` that arms itself |
@@ -163,7 +165,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S42](s42-subscribers-charged-for-shared-messages.md) | stalled subscribers got a prompt one cut off (partly open) |
 | [S43](s43-leaders-without-a-root.md) | without a root, nodes sent clients to dead leaders for good |
 | [S45 and R40](s45-snapshots-without-end.md) | two faults of the Go client's watches |
-| [S46](s46-tails-of-pipelines.md) | the fence had deep pipelines refused (partly open) |
+| [S46](s46-tails-of-pipelines.md) | the fence had deep pipelines refused |
 | [S47 and S48](fence-held-by-stuck-writes.md) | writes that could not be sent held up healthy slots |
 | [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
 | [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |

@@ -21,6 +21,7 @@ func okToStopCommand() *cobra.Command {
 		Short: "Say whether every ensemble would go on serving without some nodes",
 		Long: `Exit 0 only if every ensemble is serving, and would go on without all of these nodes at once.
 Peers that are down, stopping, set aside, full or catching up count as gone already.
+Full ones do count in an ensemble that refuses growth anyway.
 
 It changes nothing and reserves nothing, so let only one person or script stop nodes at a time.`,
 		Example: "  tutti ok-to-stop n3 --wait 5m && systemctl stop tutti\n  tutti ok-to-stop --zone b",

@@ -39,7 +39,9 @@ type report struct {
 	Versions                              compat.Standing
 	Revision                              meta.Revision
 	Confirmed, Leaving, DiskStalled, Full bool
-	Clock                                 wallclock.Status
+	// Exhausted is set if the node has no room even for overwrites.
+	Exhausted bool `json:",omitzero"`
+	Clock     wallclock.Status
 	// UsersCompared says that other nodes have shown its users to be current, before the root could.
 	UsersCompared bool `json:",omitzero"`
 	// Arriving says what the node is waiting for, until its Arrival has ended.
@@ -104,7 +106,7 @@ func (s *Server) report() *report {
 	s.cfg.Credentials.RefreshUsers()
 	r := &report{
 		ID: n.Self(), Version: s.cfg.Version, Versions: n.Gate.Standing(), Revision: state.Revision, Confirmed: confirmed,
-		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Lost: status.Lost,
+		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Exhausted: status.Exhausted, Lost: status.Lost,
 		Restoring: state.Cluster.Restoring != 0, Resumes: state.Cluster.ResumeAfter > 0,
 		Aside: status.Aside, Probation: status.Probation, Arriving: s.cfg.Arrival.reason(), UsersCompared: compared,
 		AsideNeighbours: status.AsideNeighbours, Heard: status.Heard, Silent: status.Silent, At: n.Now(),

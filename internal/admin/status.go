@@ -413,9 +413,14 @@ func (a *assessment) caughtUp(id quorum.EnsembleID, l leadBy, member quorum.Node
 	return r != nil && !r.Leaving && !l.Behind.Has(member) && !a.unsettled[peer{id, member}].Unproven
 }
 
-func (a *assessment) count(e *meta.Ensemble, detail EnsembleStatus, leader quorum.NodeID) {
+// refusesGrowth reports whether so many members are known to be full that the others make no majority.
+func (a *assessment) refusesGrowth(view quorum.View) bool {
 	mayHaveRoom := func(m quorum.NodeID) bool { return a.reports[m] == nil || !a.reports[m].Full }
-	if !majorityOfEach(e.View, only(e.View.Members(), mayHaveRoom)) {
+	return !majorityOfEach(view, only(view.Members(), mayHaveRoom))
+}
+
+func (a *assessment) count(e *meta.Ensemble, detail EnsembleStatus, leader quorum.NodeID) {
+	if a.refusesGrowth(e.View) {
 		a.Ensembles.Full++
 	}
 	for _, m := range e.View.Members() {

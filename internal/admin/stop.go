@@ -74,7 +74,12 @@ func (c current) weighStop(req StopRequest) (StopVerdict, error) {
 		if !slices.ContainsFunc(slices.Concat(e.View.Members(), e.Target), stopping.Has) {
 			continue
 		}
-		sound := only(e.View.Members(), func(m quorum.NodeID) bool { return c.working(m) && c.caughtUp(e.ID, l, m) })
+		// An ensemble that refuses growth already loses nothing by relying on full nodes, and only restarts can raise their limits.
+		counts := c.working
+		if c.refusesGrowth(e.View) {
+			counts = c.workingButForGrowth
+		}
+		sound := only(e.View.Members(), func(m quorum.NodeID) bool { return counts(m) && c.caughtUp(e.ID, l, m) })
 		// A list that is being filled will have caught up by the time that it counts.
 		outvoted := func(next quorum.List) bool {
 			return len(next) > 0 && !links(c.mayHearEachOther).canElect(quorum.View{Old: next}, only(next.Without(stopping...), c.working))
@@ -113,9 +118,13 @@ func (c current) weighStop(req StopRequest) (StopVerdict, error) {
 // working reports whether a node can take any write in good time, and means to go on. It asks what makes a node
 // fit to lead, since every write waits for each member of a bare majority. Having caught up shows none of that.
 func (a *assessment) working(id quorum.NodeID) bool {
+	return a.workingButForGrowth(id) && !a.reports[id].Full
+}
+
+func (a *assessment) workingButForGrowth(id quorum.NodeID) bool {
 	r := a.reports[id]
 	return r != nil && !a.lost[id] && !r.Leaving && r.Arriving == "" &&
-		!r.DiskStalled && !r.Full && r.Aside == "" && !a.aside[id]
+		!r.DiskStalled && !r.Exhausted && r.Aside == "" && !a.aside[id]
 }
 
 func (req StopRequest) resolve(state *meta.State) (stopping quorum.List, err error) {

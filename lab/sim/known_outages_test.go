@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/quorum"
-	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
@@ -103,23 +102,3 @@ func TestKnownL33ThreeSlowNodesOfTwentyHideEachOther(t *testing.T) {
 	knownbug.Expect(t, "L33", slowDown(3))
 }
 
-func TestKnownR28AFullClusterHandsNothingOverAtAShutdown(t *testing.T) {
-	t.Parallel()
-	stopLeader := func(level room.Level) (failure error) {
-		atDefaultLease(t, func(s *story, cast []*node) {
-			giveRoom(level, cast...)
-			s.pass(s.lease)
-			cast[0].step(cast[0].core.Leave)
-			if !s.within(time.Second, anyServes(cast[1:])) {
-				failure = errors.New("the node that is stopping still leads after a second")
-			}
-			giveRoom(room.Plenty, cast...)
-			cast[0].crash()
-		})
-		return failure
-	}
-	if err := stopLeader(room.Plenty); err != nil {
-		t.Fatalf("even with room, %v", err)
-	}
-	knownbug.Expect(t, "R28", stopLeader(room.Full))
-}

@@ -69,7 +69,7 @@ func (c *Core) checkHealth() bool {
 		log.Warn("large repairs are paused until there is more room", "disk_full", disk.room > room.Plenty, "key_bytes", needs.memory.needed)
 	}
 	c.cramped = cramped
-	changed := health != env.Health || timeChanged || mayStandIn != env.MayStandIn
-	env.Health, env.MayStandIn = health, mayStandIn
+	changed := health != env.Health || timeChanged || mayStandIn != env.MayStandIn || c.leaving != env.Leaving
+	env.Health, env.MayStandIn, env.Leaving = health, mayStandIn, c.leaving
 	return changed
 }

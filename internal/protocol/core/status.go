@@ -10,13 +10,14 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
 // Status is what a node can tell an operator.
 type Status struct {
-	Leaving, DiskStalled, Full bool
-	Clock                      wallclock.Status
+	Leaving, DiskStalled, Full, Exhausted bool
+	Clock                                 wallclock.Status
 	// Aside says why the node is set aside, and is empty if it is not.
 	Aside string
 	// Probation is set if it seems well again, and only has to stay so.
@@ -69,7 +70,8 @@ func (c *Core) Status() Status {
 	defer c.end()
 	env := &c.env
 	s := Status{Leaving: c.leaving, Clock: c.wall.Status(), DiskStalled: env.Health.Stalled, Full: env.Now < c.seemsFullUntil,
-		Lost: env.Lost, Elections: slices.Clone(c.elections[max(0, len(c.elections)-recentElections):])}
+		Exhausted: env.Health.Room >= room.Exhausted,
+		Lost:      env.Lost, Elections: slices.Clone(c.elections[max(0, len(c.elections)-recentElections):])}
 	s.Aside = c.monitor.reason()
 	s.Probation = s.Aside != "" && !c.monitor.ailing
 	s.AsideNeighbours = c.monitor.asideNeighbours()

@@ -117,6 +117,8 @@ type Host struct {
 	// MayStandIn is set if this node is fit to lead, or is unfit only because it is draining or just full.
 	// It would then serve as well as any, and may lead while it repairs a stranded member.
 	MayStandIn bool
+	// Leaving is set once this node has begun to stop.
+	Leaving bool
 	// AnyFull is set if this node or a neighbour has no room to grow.
 	AnyFull bool
 	// Margin is how much growth this node can take beyond being full, and FullSince is when it last became so.

@@ -125,9 +125,20 @@ func (h *handover) staysFullUntil() mono.Time {
 
 // ready reports whether a member is in step, and willing to lead.
 func (h *handover) ready(id quorum.NodeID) bool {
-	l := h.lead
-	f := l.follower(id)
-	return f != nil && f.streaming && f.proven && l.peer.env.neighbour(id).Fit
+	return h.inStep(id) && h.lead.peer.env.neighbour(id).Fit
+}
+
+func (h *handover) inStep(id quorum.NodeID) bool {
+	f := h.lead.follower(id)
+	return f != nil && f.streaming && f.proven
+}
+
+// betterThanNone reports whether this node is stopping, and a member that is full could serve in its place.
+// An election would end with no better leader, and only after a lease.
+func (h *handover) betterThanNone(id quorum.NodeID) bool {
+	env := h.lead.peer.env
+	n := env.neighbour(id)
+	return env.Leaving && h.inStep(id) && n.Responsive() && !n.Aside && n.Room > room.Plenty
 }
 
 // doubtedUntil returns how long a member is passed over as an heir, which is until now if it is not.
@@ -144,7 +155,7 @@ func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
 	keepUntil := max(l.keepUntil, l.standsInUntil())
 	fullUntil := h.staysFullUntil()
 	if h.mustLeave() && env.Now >= keepUntil && fullUntil == 0 {
-		if heir := h.bestHeir(); heir != 0 {
+		if heir := cmp.Or(h.bestHeir(h.ready), h.bestHeir(h.betterThanNone)); heir != 0 {
 			return heir, 0
 		}
 	}
@@ -175,12 +186,12 @@ func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
 // bestHeir returns the heir for a leader that must leave, or zero. It takes the member that is
 // least in doubt, and of those the first in the succession. A member that the change of view is
 // adding comes into question only if this peer is on its way out, and no other will do.
-func (h *handover) bestHeir() quorum.NodeID {
+func (h *handover) bestHeir(eligible func(quorum.NodeID) bool) quorum.NodeID {
 	p := h.lead.peer
 	var best, incoming quorum.NodeID
 	leastDoubt := mono.Never
 	for id := range meta.Succession(p.id, p.members, p.preferred) {
-		if !h.ready(id) {
+		if !eligible(id) {
 			continue
 		}
 		doubt := h.doubtedUntil(id)

@@ -2,12 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func TestAFullClusterGivesKeysTimersAcrossSlots(t *testing.T) {
@@ -26,18 +26,66 @@ func TestAFullClusterGivesKeysTimersAcrossSlots(t *testing.T) {
 	})
 }
 
-func TestKnownL20AConfirmIsRefusedOnceItsClientHasUsedUpTheReserve(t *testing.T) {
-	t.Parallel()
-	p := calm(4, 1)
-	p.memoryLimit = 1 << 20
-	var failure error
-	onStageWith(t, p, 3, func(s *story, _ []*node) {
-		for n := 0; n < 5000 && failure == nil; n++ {
-			s.require(s.exchange("SET b held PX 99999").outcome == kv.Done, "the hold is refused")
-			if s.exchange(fmt.Sprintf("CAS.DO {b}%d PERSIST b", n)).outcome == kv.OverBudget {
-				failure = fmt.Errorf("hold %d cannot be confirmed", n)
-			}
+// applies reports whether a basket takes effect. Its request key says whether it spans slots.
+func (s *story) applies(spans bool, name, clauses string) bool {
+	if !spans {
+		u := s.exchange("CAS.DO {b}" + name + " KEEP 3600000 " + clauses)
+		return u.outcome == kv.Done && strings.Contains(u.reply, "\r\n:1\r\n")
+	}
+	c, _ := s.coordinate("CAS.DO {a}"+name+" KEEP 3600000 "+clauses, 2*stepsInAll)
+	result, fate, _ := c.Outcome()
+	return fate == basket.Answered && result.Applied()
+}
+
+// spendReserve deletes keys that are no holds until that is refused.
+func (s *story) spendReserve(spans bool) {
+	for n := 0; ; n++ {
+		s.require(s.exchange("SET {b}plain x").outcome == kv.Done && n < 1000, "the replies of deletes have filled the cluster")
+		if !s.applies(spans, fmt.Sprintf("%0300d", n), "DEL {b}plain") {
+			return
 		}
-	})
-	knownbug.Expect(t, "L20", failure)
+	}
+}
+
+func TestEveryHoldOfAFullClusterCanEndThoughItsClientHasSpentTheReserve(t *testing.T) {
+	t.Parallel()
+	for _, spans := range []bool{false, true} {
+		p := calm(4, 1)
+		p.memoryLimit = 1 << 20
+		onStageWith(t, p, 3, func(s *story, cast []*node) {
+			s.spendReserve(spans)
+			holds, value := 0, strings.Repeat("h", kv.ShortValueBytes)
+			for ; s.exchange(fmt.Sprintf("SET {b}s%d %s PX 3600000", holds, value)).outcome != kv.Full; holds++ {
+			}
+			full := cast[0].core.Stats().KeyBytes
+			for n := range holds {
+				clause := fmt.Sprintf("SET {b}s%d %s%s", n, value, strings.Repeat("s", kv.ConfirmBytes))
+				if n%100 == 0 {
+					clause = fmt.Sprintf("DEL {b}s%d", n)
+				}
+				s.require(s.applies(spans, fmt.Sprintf("%036d", n), clause), "hold %d of %d cannot end", n, holds)
+			}
+			s.require(cast[0].core.Stats().KeyBytes <= full, "the holds' ends have taken the keys from %d bytes to %d", full, cast[0].core.Stats().KeyBytes)
+			for n := range holds {
+				s.exchange(fmt.Sprintf("DEL {b}s%d", n))
+			}
+		})
+	}
+}
+
+func TestAClientWhoseRepliesPileUpIsRefusedHoldsAndNeverConfirms(t *testing.T) {
+	t.Parallel()
+	for _, spans := range []bool{false, true} {
+		p := calm(4, 1)
+		p.memoryLimit = 2 << 20
+		onStageWith(t, p, 3, func(s *story, cast []*node) {
+			s.exchange("SET {b}early held PX 3600000")
+			for n := 0; s.exchange("SET b held PX 99999").outcome != kv.OverBudget; n++ {
+				s.require(s.applies(spans, fmt.Sprintf("%0900d", n), "PERSIST b"), "hold %d cannot be confirmed", n)
+				s.require(cast[0].core.Stats().KeyBytes < p.memoryLimit/3, "one client's replies take a third of the room")
+			}
+			s.require(s.applies(spans, "last", "SET {b}early sold SET {b}outbox sale"), "an earlier hold cannot be confirmed")
+			s.require(s.hear(s.utter(kv.Pass{Client: 2}, wordsOf("SET b held PX 99999"))).outcome == kv.Done, "another client's hold is refused")
+		})
+	}
 }

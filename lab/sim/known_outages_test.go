@@ -101,4 +101,3 @@ func TestKnownL33ThreeSlowNodesOfTwentyHideEachOther(t *testing.T) {
 	}
 	knownbug.Expect(t, "L33", slowDown(3))
 }
-

@@ -97,10 +97,11 @@ type hosted struct {
 	listedStuck bool
 
 	// Each write uses all from here on, up to the peer's keys. Its acknowledgements use all from mu on.
-	needs needs // as counted in the ledger
-	mu    sync.Mutex
-	due   mono.Time // mono.Never unless in Lane.active
-	id    quorum.EnsembleID
+	needs  needs        // as counted in the ledger
+	owners *room.Owners // as counted in the node's
+	mu     sync.Mutex
+	due    mono.Time // mono.Never unless in Lane.active
+	id     quorum.EnsembleID
 	// opened is the latest of its generations that the metadata has shown open to clients.
 	opened    uint32
 	markDirty bool

@@ -52,6 +52,7 @@ type Heart struct {
 	headroom atomic.Int64
 	// replies is a room.Fill, for the same reason.
 	replies   atomic.Int64
+	hoard     atomic.Value // of a room.Hoard
 	sentBytes atomic.Uint64
 }
 
@@ -133,6 +134,7 @@ func (h *Heart) send(to quorum.NodeID, b lease.Beat) {
 	note := h.said.opinions.Note(to)
 	note.Stamp = h.echoes.Stamp(b.Sent, to)
 	note.Headroom, note.Replies = h.headroom.Load(), room.Fill(h.replies.Load())
+	note.Hoard, _ = h.hoard.Load().(room.Hoard)
 	note.Short = note.Headroom < health.ShortBelow
 	h.buf = codec.AppendUint(b.Append(append(h.buf[:0], tagBeat)), h.said.roster)
 	h.buf = note.Append(codec.AppendInt(h.buf, h.said.mileage))

@@ -85,6 +85,7 @@ func (g *ledger) open(s *step) {
 	s.before, s.disk, s.WokeUntil = g.totals, g.disk, g.wokeUntil
 	g.mu.Unlock()
 
+	s.owners = &g.core.env.Budgets.Owners
 	s.Load, s.needs, s.backlog = s.before.load, s.before.needs, s.before.backlog
 	s.memory, s.margin = g.memory, c.env.Margin
 	s.measureRoom()
@@ -120,6 +121,9 @@ func (g *ledger) publish() {
 	update(&g.core.pulse.heart.headroom, min(headroom, health.ShortBelow))
 	budget := g.needs.budget(g.memory, g.disk.capacity)
 	update(&g.core.pulse.heart.replies, int64(budget.Fill()))
+	if said, hoard := &g.core.pulse.heart.hoard, g.core.env.Budgets.Owners.Hoard(&budget); said.Load() != hoard {
+		said.Store(hoard)
+	}
 	update(&g.waitingBytes, int64(g.load.WaitingBytes))
 }
 

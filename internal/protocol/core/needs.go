@@ -71,6 +71,11 @@ func (s *step) account(h *hosted) {
 		*n = needs{n.memory.with(draft.memory, unshared), n.disk.with(draft.disk, drafted), n.records}
 	}
 	s.needs.replace(&needs{}, n)
+	if owners := h.Keys.Owners(); owners != h.owners {
+		h.owners.CountIn(nil)
+		owners.CountIn(s.owners)
+		h.owners = owners
+	}
 	s.measureRoom()
 }
 

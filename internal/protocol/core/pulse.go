@@ -35,7 +35,7 @@ func (p *pulse) listen() (changed bool) {
 	changed = c.env.Leases.Adopt(p.heart.desk.collect(&p.tray))
 	for _, n := range p.tray.notes {
 		c.env.NoteHeadroom(n.from, n.Short, n.Headroom, n.Sharers)
-		c.env.Budgets.NoteFill(n.from, n.Replies)
+		c.env.Budgets.NoteFill(n.from, n.Replies, n.Hoard)
 		c.env.Milestones.Note(n.from, n.milestone)
 		c.monitor.onNote(n)
 	}

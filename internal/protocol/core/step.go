@@ -1,6 +1,9 @@
 package core
 
-import "github.com/brightgate/tutti/internal/protocol/ensemble"
+import (
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/room"
+)
 
 // step is the state of one event, of a lane or of the whole node. It starts from the ledger, and ends
 // by adding to that what it has changed.
@@ -13,7 +16,8 @@ type step struct {
 	before totals
 	disk   diskState
 	memory capacity
-	margin int64 // as in ensemble.Host
+	margin int64        // as in ensemble.Host
+	owners *room.Owners // the node's
 	// inSingleFile is set if it holds that lock of the ledger.
 	inSingleFile bool
 }

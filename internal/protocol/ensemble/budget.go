@@ -2,9 +2,9 @@ package ensemble
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
@@ -12,68 +12,142 @@ import (
 
 // Budgets is what a node's leaders go by, besides its own room.Budget, when they admit saved replies and marks.
 type Budgets struct {
+	// Owners sums up those of all the node's tables.
+	Owners room.Owners
 	// Any lane changes shares.
 	shares [room.Purposes]room.Shares
 	// fills has the last word of each neighbour whose Fill is not zero.
-	fills map[quorum.NodeID]room.Fill
+	fills map[quorum.NodeID]filling
+}
+
+type filling struct {
+	fill  room.Fill
+	hoard room.Hoard
 }
 
 // NoteFill takes in what a neighbour's heartbeat says, in a step of the whole node.
-func (b *Budgets) NoteFill(id quorum.NodeID, fill room.Fill) {
+func (b *Budgets) NoteFill(id quorum.NodeID, fill room.Fill, hoard room.Hoard) {
 	if b.fills == nil {
-		b.fills = map[quorum.NodeID]room.Fill{}
+		b.fills = map[quorum.NodeID]filling{}
 	}
 	if delete(b.fills, id); fill > 0 {
-		b.fills[id] = fill
+		b.fills[id] = filling{fill, hoard}
 	}
 }
 
 // marksLast is how long marks count against their client. Most go much sooner, but not those that are abandoned.
 const marksLast = 3 * time.Second
 
-// admitRecords returns why a write may not add its saved replies and marks, or Done.
-func (l *leadership) admitRecords(pass *kv.Pass, tx *kv.Txn) kv.Outcome {
-	p, env, changes := l.peer, l.peer.env, tx.Changes()
-	var saved, marked int64
-	var keep time.Duration
+// budgeting is a leader's view of one client's shares.
+type budgeting struct {
+	lead *leadership
+	pass *kv.Pass
+}
+
+// need returns the client's need for no bytes yet. A caller of zero stands for that of its pass.
+func (b budgeting) need(caller uint32) room.Need {
+	p, env := b.lead.peer, b.lead.peer.env
+	need := room.Need{Client: b.pass.Client, Caller: cmp.Or(caller, b.pass.Caller, b.pass.Connection), Copies: len(p.members)}
+	if need.Client != 0 && env.InUse() >= compat.Second {
+		need.Owners = &env.Budgets.Owners
+	}
+	return need
+}
+
+func (b budgeting) standing() room.Standing {
+	env := b.lead.peer.env
+	if env.Budget.Used[room.Reserve] <= env.Budget.Limit(room.Reserve)/2 {
+		return room.WithinShare // Everybody is, so no lock need be taken.
+	}
+	return env.Budgets.shares[room.Reserve].Standing(env.Now, &env.Budget, b.need(0))
+}
+
+// admit returns why a write may not add its saved replies and marks, or Done.
+func (b budgeting) admit(tx *kv.Txn) kv.Outcome {
+	p, env, changes := b.lead.peer, b.lead.peer.env, tx.Changes()
+	saved := b.need(tx.Caller())
+	marked := saved
+	marked.Owners, marked.Lasts = nil, marksLast
 	for i := range changes {
 		if change := &changes[i]; change.Kind == kv.Saved {
-			saved, keep = saved+change.Charge(), max(keep, time.Duration(tx.Left(change.Expiry))*time.Microsecond)
+			saved.Bytes += change.Charge()
+			saved.Lasts = max(saved.Lasts, time.Duration(tx.Left(change.Expiry))*time.Microsecond)
 		} else {
-			marked += change.Charge()
+			marked.Bytes += change.Charge()
 		}
 	}
-	take := func(purpose room.Purpose, elsewhere room.Fill, bytes int64) bool {
-		need := room.Need{Client: pass.Client, Caller: cmp.Or(tx.Caller(), pass.Caller, pass.Connection), Bytes: bytes, Copies: len(p.members), Lasts: keep, Elsewhere: elsewhere}
-		if purpose == room.Marks {
-			need.Lasts = marksLast
-		}
-		return bytes == 0 || env.Budgets.shares[purpose].Take(env.Now, &env.Budget, purpose, need)
-	}
-	var fullest room.Fill
-	for _, id := range p.members {
-		if fill := env.Budgets.fills[id]; fill > fullest && env.neighbour(id).Up {
-			fullest = fill
-		}
-	}
+	purpose := room.Replies
 	switch plenty := !env.AnyFull || p.quorumBelow(room.Exhausted); {
 	case tx.Urgency() >= kv.Restoring:
-	case !take(room.Marks, 0, marked):
+		return kv.Done
+	case marked.Bytes > 0 && !env.Budgets.shares[room.Marks].Take(env.Now, &env.Budget, room.Marks, marked):
 		return kv.Overloaded // Marks soon go.
-	case saved == 0 || plenty && take(room.Replies, fullest, saved):
-	case (tx.Urgency() == kv.Closing || slices.ContainsFunc(changes, l.closes)) && take(room.Reserve, 0, saved):
-		for i := range changes {
-			changes[i].UseReserve()
-		}
+	case saved.Bytes == 0 || plenty && b.takeReplies(saved):
+	case b.takeReserve(saved, tx):
+		purpose = room.Reserve
 	case plenty:
 		return kv.OverBudget
 	default:
 		return kv.Full
 	}
+	var owner uint32
+	if saved.Owners != nil {
+		owner = saved.Client
+	}
+	for i := range changes {
+		changes[i].ChargeReply(purpose, owner)
+	}
 	return kv.Done
 }
 
-func (l *leadership) closes(change kv.Entry) bool {
-	old, _ := l.peer.Keys.Get(change.Key)
-	return kv.Closes(&old, &change)
+// takeReplies goes by the fullest of the members.
+func (b budgeting) takeReplies(need room.Need) bool {
+	p, env := b.lead.peer, b.lead.peer.env
+	for _, id := range p.members {
+		if said, known := env.Budgets.fills[id]; known && env.neighbour(id).Up {
+			need.Elsewhere = max(need.Elsewhere, said.fill)
+			if said.hoard.Client == need.Client {
+				need.Hoarded = max(need.Hoarded, said.hoard.Fill)
+			}
+		}
+	}
+	return env.Budgets.shares[room.Replies].Take(env.Now, &env.Budget, room.Replies, need)
+}
+
+// briefReply is the Charge that a hold pays for if its value does not grow.
+const briefReply = (kv.ConfirmBytes + kv.ReplyBytes) * 3 / 2
+
+// takeReserve finds room for the reply of a request that deletes a key or takes a timer away. If it ends a hold, the client's
+// share does not matter: room for the reply was counted with the hold, and to refuse it would lose the seat.
+// A reply that is longer than its holds have paid for is growth, and may use the margin of a full node.
+func (b budgeting) takeReserve(need room.Need, tx *kv.Txn) bool {
+	p, env := b.lead.peer, b.lead.peer.env
+	elsewhere := tx.Urgency() == kv.Closing
+	closes, endsHold, paid := elsewhere, elsewhere, int64(0)
+	for _, change := range tx.Changes() {
+		old, _ := p.Keys.Get(change.Key)
+		pays, ends := kv.EndsHold(&old, &change)
+		closes, endsHold, paid = closes || kv.Closes(&old, &change), endsHold || ends, paid+pays
+	}
+	shares := &env.Budgets.shares[room.Reserve]
+	if endsHold && (need.Bytes <= max(paid, briefReply) || !env.AnyFull || p.quorumBelow(room.Overfull)) {
+		return shares.Overdraw(env.Now, &env.Budget, need, need.Bytes <= paid)
+	}
+	return closes && shares.Take(env.Now, &env.Budget, room.Reserve, need)
+}
+
+// addsHolds reports whether a write would leave more holds than there are.
+func addsHolds(keys *kv.Table, changes []kv.Entry) bool {
+	added := 0
+	for _, change := range changes {
+		old, _ := keys.Get(change.Key)
+		switch old, change, counts := kv.Weighed(old, change); {
+		case !counts || old.IsHold() == change.IsHold():
+		case change.IsHold():
+			added++
+		default:
+			added--
+		}
+	}
+	return added > 0
 }

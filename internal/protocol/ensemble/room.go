@@ -33,7 +33,7 @@ func (l *leadership) findsRoomFor(changes []kv.Entry) bool {
 // mostGrowth returns what a write would add to the room that the keys need, if they were all new.
 func mostGrowth(changes []kv.Entry) (bytes int64) {
 	for i := range changes {
-		bytes += int64(countedSize(&changes[i]) + changes[i].ConfirmAllowance())
+		bytes += int64(countedSize(&changes[i]) + changes[i].HoldAllowance())
 	}
 	return bytes
 }
@@ -153,7 +153,7 @@ func (p *Peer) refusedAt(changes []kv.Entry) room.Level {
 			continue
 		}
 		growth += longer
-		reserves += change.ConfirmAllowance() - old.ConfirmAllowance()
+		reserves += change.HoldAllowance() - old.HoldAllowance()
 		overwrites = overwrites || !change.Deletes()
 	}
 	switch {

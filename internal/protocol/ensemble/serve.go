@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/room"
 )
 
 // Beyond these, a node refuses requests rather than let them wait.
@@ -159,6 +160,7 @@ func (q *queue) start(w waiter) bool {
 	}
 	tx := &env.txn
 	tx.Begin(l.basis(env.Instant))
+	tx.Pass.Standing = budgeting{l, &w.Pass}.standing()
 	w.Op.Run(tx)
 	if l.marksBlock(&w, tx) {
 		return l.marks.hold(w, tx.Obstacle())
@@ -230,6 +232,8 @@ func (l *leadership) admit(w waiter, tx *kv.Txn) kv.Outcome {
 		return kv.Overloaded
 	case !l.findsRoomFor(changes):
 		return kv.Full
+	case tx.Pass.Standing == room.InDebt && tx.Urgency() < kv.Restoring && addsHolds(&p.Keys, changes):
+		return kv.OverBudget
 	}
 	if refusal := p.admitSize(changes); refusal != kv.Done {
 		return refusal
@@ -237,7 +241,7 @@ func (l *leadership) admit(w waiter, tx *kv.Txn) kv.Outcome {
 	if refusal := l.paceGrowth(changes); refusal != kv.Done || !tx.MadeRecords() {
 		return refusal
 	}
-	return l.admitRecords(&w.Pass, tx)
+	return budgeting{l, &w.Pass}.admit(tx)
 }
 
 // senderTrust is how long a sender that was seen connected is taken to be so, if nothing has

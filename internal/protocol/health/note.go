@@ -24,6 +24,8 @@ type Note struct {
 	Sharers int
 	// Replies is how full the sender's budget for saved replies is.
 	Replies room.Fill
+	// Hoard is zero until replies have owners, and so is never sent to a release that cannot read it.
+	Hoard room.Hoard
 }
 
 // ShortBelow is more than any burst of writes can be promised between two heartbeats.
@@ -135,13 +137,14 @@ const lossParts = 1000
 const maxSharers = 1 << 16
 
 // The flags of a note share a byte.
-const accusesFlag, shortFlag, wideLossFlag, repliesFlag = 1, 2, 4, 8
+const accusesFlag, shortFlag, wideLossFlag, repliesFlag, hoardFlag = 1, 2, 4, 8, 16
 
 // Append encodes n.
 func (n Note) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendInt(n.Stamp.Append(b), n.SyncTime), n.Load)
 	b = codec.AppendUint(b, int(n.Loss*lossParts))
-	b = codec.AppendUint(b, flagIf(n.Accuses, accusesFlag)|flagIf(n.Short, shortFlag)|flagIf(n.WideLoss > 0, wideLossFlag)|flagIf(n.Replies > 0, repliesFlag))
+	b = codec.AppendUint(b, flagIf(n.Accuses, accusesFlag)|flagIf(n.Short, shortFlag)|flagIf(n.WideLoss > 0, wideLossFlag)|flagIf(n.Replies > 0, repliesFlag)|
+		flagIf(n.Hoard.Fill > 0, hoardFlag))
 	if n.Short {
 		b = codec.AppendUint(codec.AppendInt(b, n.Headroom), n.Sharers)
 	}
@@ -150,6 +153,9 @@ func (n Note) Append(b []byte) []byte {
 	}
 	if n.Replies > 0 {
 		b = codec.AppendUint(b, n.Replies)
+	}
+	if n.Hoard.Fill > 0 {
+		b = codec.AppendUint(codec.AppendUint(b, n.Hoard.Client), n.Hoard.Fill)
 	}
 	return b
 }
@@ -165,7 +171,7 @@ func flagIf(set bool, flag int) int {
 func ReadNote(r *codec.Reader) Note {
 	n := Note{Stamp: ReadStamp(r), Figures: Figures{SyncTime: time.Duration(r.Int()), Load: r.Uint()}}
 	n.Loss = float64(r.UintUpTo(lossParts)) / lossParts
-	flags := r.UintUpTo(accusesFlag | shortFlag | wideLossFlag | repliesFlag)
+	flags := r.UintUpTo(accusesFlag | shortFlag | wideLossFlag | repliesFlag | hoardFlag)
 	n.Accuses, n.Short = flags&accusesFlag != 0, flags&shortFlag != 0
 	if n.Short {
 		n.Headroom, n.Sharers = r.Int(), r.UintUpTo(maxSharers)
@@ -175,6 +181,9 @@ func ReadNote(r *codec.Reader) Note {
 	}
 	if flags&repliesFlag != 0 {
 		n.Replies = room.Fill(r.UintUpTo(256))
+	}
+	if flags&hoardFlag != 0 {
+		n.Hoard = room.Hoard{Client: uint32(r.Uint()), Fill: room.Fill(r.UintUpTo(256))}
 	}
 	return n
 }

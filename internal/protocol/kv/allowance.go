@@ -5,6 +5,8 @@ package kv
 const (
 	// ConfirmBytes is how much longer a value may get in the write that takes its timer away.
 	ConfirmBytes = 256
+	// ReplyBytes is for the reply that a confirm or a release may save. What the value does not gain is for that too.
+	ReplyBytes = 128
 	// ShortValueBytes is the length to which any value may grow, such as a counter's.
 	ShortValueBytes = 64
 )
@@ -21,6 +23,33 @@ func (t Timer) confirmAllowance() int {
 		return 0
 	}
 	return ConfirmBytes
+}
+
+// HoldAllowance returns all the room that is reserved for the request that will take e's timer away, or delete it.
+func (e *Entry) HoldAllowance() int { return e.Expiry.holdAllowance() }
+
+func (t Timer) holdAllowance() int {
+	if t.confirmAllowance() == 0 {
+		return 0
+	}
+	return ConfirmBytes + ReplyBytes
+}
+
+// IsHold reports whether e is a client's key or claim that has a timer.
+func (e *Entry) IsHold() bool {
+	return e.Expiry != 0 && !e.Deletes() && (e.Kind == Plain || e.form() == claimForm)
+}
+
+// EndsHold reports whether a change confirms or releases a hold, and for how large a Charge that makes room.
+func EndsHold(old, change *Entry) (pays int64, ends bool) {
+	if !old.IsHold() || !Closes(old, change) {
+		return 0, false
+	}
+	pays = charge(len(old.Key)+old.HoldAllowance(), len(old.Value))
+	if !change.Deletes() {
+		pays -= charge(len(change.Key), len(change.Value))
+	}
+	return max(pays, 0), true
 }
 
 // ForgoConfirmAllowance leaves the timer as it is, but reserves nothing for it. A mark's timer is that of its intent.

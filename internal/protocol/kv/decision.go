@@ -1,6 +1,9 @@
 package kv
 
-import "github.com/brightgate/tutti/internal/protocol/elapsed"
+import (
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/room"
+)
 
 // Decisions is a transaction's view of the fates of attempts at requests that span slots.
 //
@@ -116,6 +119,14 @@ func (tx *Txn) Urgency() Urgency { return tx.urgency }
 // Closes reports whether a change deletes a stored key, or takes its timer away.
 func Closes(old, change *Entry) bool {
 	return !old.Deletes() && (change.Deletes() || old.Expiry != 0 && change.Expiry == 0)
+}
+
+// noteClosing makes a part Closing if its intent entitles the request to room for its reply. The request's home cannot tell
+// the end of a hold from another delete, so this is where a client that has spent its share is held to the former.
+func (ps Parts) noteClosing(base, intent *Entry) {
+	if Closes(base, intent) && (base.IsHold() || ps.Pass.Standing == room.WithinShare) {
+		ps.Urge(Closing)
+	}
 }
 
 // ChargeTo names the caller for whom a gateway has asked for the transaction's write.

@@ -17,6 +17,9 @@ const (
 	markForm
 	// reservedReplyForm is a reply that counts against the room that is kept for confirms and releases.
 	reservedReplyForm
+	// These are the same two with the client that they count against.
+	ownedReplyForm
+	ownedReservedReplyForm
 )
 
 // Clients see no key where an entry has one of these forms.
@@ -75,7 +78,7 @@ func (e Entry) Shown() (Entry, bool) {
 	switch e.form() {
 	case noForm:
 		return e, !e.Deletes() && !IsHorizon(e.Key)
-	case replyForm, reservedReplyForm:
+	case replyForm, reservedReplyForm, ownedReplyForm, ownedReservedReplyForm:
 		e.Value = e.Value[:0:0]
 	case claimForm:
 		e.Value = r.Bytes()
@@ -105,7 +108,7 @@ func (r *Records) count(sign, keyBytes int, value []byte, kind Kind) {
 	switch kind {
 	case Saved:
 		bytes := int64(sign) * charge(keyBytes, len(value))
-		if r.Saved += bytes; kind.formOf(value) == reservedReplyForm {
+		if r.Saved += bytes; kind.formOf(value).usesReserve() {
 			r.Reserved += bytes
 		}
 	case Marked:

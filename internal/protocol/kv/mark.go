@@ -85,8 +85,8 @@ func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte) (lasts int
 		ps.refuse(errPartExists)
 	}
 	for i, key := range keys {
-		if ps.join(&marks[i], key); marks[i].isWritten() && Closes(&marks[i].base, &marks[i].intent) {
-			ps.Urge(Closing)
+		if ps.join(&marks[i], key); marks[i].isWritten() {
+			ps.noteClosing(&marks[i].base, &marks[i].intent)
 		}
 		if !ps.SpendOnRecord(len(marks[i].base.Value) + len(marks[i].intent.Value)) {
 			ps.refuse(ErrOverspent)

@@ -1,5 +1,7 @@
 package kv
 
+import "github.com/brightgate/tutti/internal/protocol/room"
+
 // Pass is what a client has shown, which decides whether it may use keys whose history has been broken by a
 // restore or a loss. The zero Pass is that of a client that has given no name, as no stock client does.
 type Pass struct {
@@ -12,6 +14,8 @@ type Pass struct {
 	Waits bool
 	// Connection and Client tell senders apart. Several may share a Client.
 	Connection, Client uint32
+	// Standing is that of the Client, which the leader fills in before it lets an op write.
+	Standing room.Standing
 	// Caller, unless zero, tells apart those for whom a gateway sends.
 	Caller uint32
 }

@@ -26,7 +26,8 @@ func (r Replies) Find(request []byte, of Fingerprint) (reply []byte, found bool)
 	case e.Kind != Saved:
 		r.refuse(errKeyInUse)
 	default:
-		if reply, found = bytes.CutPrefix(e.Value[1:], of[:]); !found {
+		_, body := readReply(e.Value)
+		if reply, found = bytes.CutPrefix(body, of[:]); !found {
 			r.refuse(errOtherRequest)
 		}
 	}
@@ -46,10 +47,3 @@ func (r Replies) Keep(request []byte, of Fingerprint, reply []byte, keep time.Du
 
 // unreserved returns a duration for which no room is reserved, since no confirm will make its entry longer.
 func (t Timer) unreserved() Timer { return newTimer(t.end(), unreservedBit) }
-
-// UseReserve makes a reply that is about to be saved count as Records.Reserved.
-func (e *Entry) UseReserve() {
-	if e.form() == replyForm {
-		e.Value = append([]byte{byte(reservedReplyForm)}, e.Value[1:]...)
-	}
-}

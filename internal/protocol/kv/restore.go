@@ -23,6 +23,7 @@ func (s Snapshot) Portable(e Entry) (_ Entry, live bool) {
 	case !e.Expiry.IsDuration():
 		return e, true
 	}
+	e.ChargeReply(e.form().purpose(), 0) // A backup's format has no owners.
 	left := e.Expiry.left(s.now)
 	e.Expiry = newTimer(left, e.Expiry.bits()&flagBits)
 	return e, left > 0

@@ -130,6 +130,7 @@ func (t *Table) Fork() *Table {
 		kept[i].records = slices.Clip(kept[i].records)
 	}
 	fork.directory.setPages(forked)
+	fork.owners = t.owners.Clone()
 	return &fork
 }
 

@@ -1,6 +1,10 @@
 package kv
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/brightgate/tutti/internal/protocol/room"
+)
 
 // Table is one peer's keys. It is split into buckets, each with a digest, so that two
 // peers can find what differs without sending what does not. The zero Table is empty, and has
@@ -29,7 +33,8 @@ type Table struct {
 	largeFootprint int
 	copied         int
 	// needs is the sum of the entries' needsOf.
-	needs int
+	needs  int
+	owners *room.Owners
 }
 
 // NewTable returns an empty table.

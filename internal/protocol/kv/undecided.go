@@ -39,7 +39,7 @@ func (u *undecided) count(sign int, e Entry) {
 		return
 	}
 	m := readMark(e)
-	u.reserved += sign * max(m.base.ConfirmAllowance(), m.intent.ConfirmAllowance())
+	u.reserved += sign * max(m.base.HoldAllowance(), m.intent.HoldAllowance())
 	due := m.due()
 	if due.Elapsed != NoExpiry.Elapsed {
 		u.durations += int32(sign)

@@ -1,6 +1,6 @@
 package room
 
-// Purpose is one of the a node's three budgets for what is not a client's key. None can use up another, so a flood
+// Purpose is one of a node's three budgets for what is not a client's key. None can use up another, so a flood
 // of refused requests fills no cluster, and stops neither a confirm nor a command that saves no reply.
 type Purpose int
 
@@ -8,6 +8,7 @@ const (
 	Replies Purpose = iota
 	// Reserve is for the replies of confirms and releases that find no room among the others. It is the larger, since
 	// each hold may be followed by one. They count as keys too, and so use the room that their requests have freed.
+	// The end of a hold may therefore overdraw it.
 	Reserve
 	Marks
 	Purposes
@@ -34,8 +35,10 @@ type Fill int
 
 // Fill returns that of the budget for Replies, or zero while that is too little to matter to other nodes.
 func (b *Budget) Fill() Fill {
-	if used, limit := b.Used[Replies], b.Limit(Replies); used > limit/4 {
-		return Fill(min(used/(limit/256+1), 256))
+	if b.Used[Replies] > b.Limit(Replies)/4 {
+		return b.fillOf(b.Used[Replies])
 	}
 	return 0
 }
+
+func (b *Budget) fillOf(bytes int64) Fill { return Fill(min(bytes/(b.Limit(Replies)/256+1), 256)) }

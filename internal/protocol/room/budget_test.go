@@ -12,7 +12,7 @@ func TestAFloodLeavesRoomForOtherClientsAndCallers(t *testing.T) {
 	b := Budget{Room: 8 << 20}
 	limit := b.Limit(Replies)
 	flood := func(client, caller uint32, elsewhere Fill) (taken int64) {
-		for ; taken <= limit && shares.Take(0, &b, Replies, Need{client, caller, 100, 3, time.Hour, elsewhere}); taken += 100 {
+		for ; taken <= limit && shares.Take(0, &b, Replies, Need{Client: client, Caller: caller, Bytes: 100, Copies: 3, Lasts: time.Hour, Elsewhere: elsewhere}); taken += 100 {
 			b.Used[Replies] += 100
 		}
 		return taken
@@ -56,5 +56,23 @@ func TestAClientAnswersOnlyForWhatItHasTakenAndStillHolds(t *testing.T) {
 	}
 	if free := b.Limit(Replies) - b.Used[Replies]; free < b.Limit(Replies)/40 {
 		t.Errorf("its flood has left only %d bytes", free)
+	}
+}
+
+func TestAClientGainsNothingAtALeaderThatStoresNoneOfItsReplies(t *testing.T) {
+	var here, there Owners
+	var shares Shares
+	leader, follower := Budget{Room: 8 << 20}, Budget{Room: 8 << 20}
+	follower.Used[Replies] = follower.Limit(Replies) * 9 / 10
+	there.Add(2, Replies, 100)
+	there.Add(1, Replies, follower.Used[Replies]-100)
+	for client, want := range map[uint32]bool{1: false, 2: true} {
+		need := Need{Client: client, Bytes: 100, Copies: 5, Elsewhere: follower.Fill(), Owners: &here}
+		if hoard := there.Hoard(&follower); hoard.Client == client {
+			need.Hoarded = hoard.Fill
+		}
+		if shares.Take(0, &leader, Replies, need) != want {
+			t.Errorf("client %d gets room: %v", client, !want)
+		}
 	}
 }

@@ -12,8 +12,8 @@ import (
 // is a connection, or an address behind a gateway. Any goroutine may use it.
 //
 // A client may hold a few times what is still free: so alone it can have most of the budget, and yet there is always room
-// for one that has less. Whose the records are that the node stores as a follower, or has read from its disk, is not known.
-// A client answers for those only as far as its own records have copies on other nodes.
+// for one that has less. Where records name their owner, a client answers for exactly its own. Marks do not, nor do replies before
+// an upgrade is finalized, and none names its caller. Those answer for what they have taken here, and for its copies on other nodes.
 type Shares struct {
 	mu    sync.Mutex
 	total int64
@@ -40,30 +40,87 @@ type Need struct {
 	Lasts  time.Duration
 	// Elsewhere is the Fill of the fullest of the other nodes.
 	Elsewhere Fill
+	// Owners, unless it is nil, is the node's. Hoarded is the most that another of the nodes says that the client holds.
+	Owners  *Owners
+	Hoarded Fill
 }
 
 // A client may hold heldPerFree times what is free. Many programs can be one client, so it may go twice as far for
 // a caller that holds less than is free.
 const heldPerFree = 4
 
-// Take reports whether a need can be met, and counts it if so.
+// A client whose confirms have overdrawn the Reserve to debtFrom times its size may make no more holds. The holds that it has
+// can take it no further than mostDebt times, even if they fill the node, so only replies that no hold has paid for meet that bound.
+// It is never less than leastDebt, since another program may take the room of holds that exist.
+const debtFrom, mostDebt, leastDebt = 2, 5, 16 << 20
+
+// Take reports whether a need is within its client's share, and counts it if so.
 func (s *Shares) Take(now mono.Time, b *Budget, p Purpose, need Need) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	_, fits := s.weigh(now, b, p, need)
+	if fits {
+		s.take(now, need)
+	}
+	return fits
+}
+
+// Overdraw is Take of the Reserve for the end of a hold, which no share binds. Paid says that the hold is known to free as much room.
+func (s *Shares) Overdraw(now mono.Time, b *Budget, need Need, paid bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	held, _ := s.weigh(now, b, Reserve, need)
+	fits := paid || held+need.Bytes <= max(mostDebt*b.Limit(Reserve), leastDebt)
+	if fits {
+		s.take(now, need)
+	}
+	return fits
+}
+
+// Standing is how much of the Reserve a client has taken.
+type Standing uint8
+
+const (
+	WithinShare Standing = iota
+	// ShareSpent leaves room only for the replies of requests that end holds.
+	ShareSpent
+	// InDebt also refuses new holds, since each would promise room for another such reply.
+	InDebt
+)
+
+// Standing returns that of a need's client.
+func (s *Shares) Standing(now mono.Time, b *Budget, need Need) Standing {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch held, fits := s.weigh(now, b, Reserve, need); {
+	case fits:
+		return WithinShare
+	case held <= debtFrom*b.Limit(Reserve):
+		return ShareSpent
+	}
+	return InDebt
+}
+
+// weigh returns what a need's client holds, and whether the need is within its share.
+func (s *Shares) weigh(now mono.Time, b *Budget, p Purpose, need Need) (bytes int64, fits bool) {
 	s.forgetEnded(now)
 	limit := b.Limit(p)
 	used := max(b.Used[p], limit/256*int64(need.Elsewhere))
 	free := float64(limit - used - need.Bytes)
 	weight := min(float64(used)/float64(max(s.total, 1)), float64(need.Copies))
-	held := func(by holder) float64 { return weight * float64(s.held[by]) }
-	ofCaller := holder{client: need.Client, caller: need.Caller}
-	ofClient, mayHold := ofCaller.wholeClient(), heldPerFree*free
-	if held(ofCaller) < free {
+	held, mayHold := weight*float64(s.held[need.holder().wholeClient()]), heldPerFree*free
+	if need.Owners != nil {
+		held = float64(max(need.Owners.Of(need.Client)[p], limit/256*int64(need.Hoarded)))
+	}
+	if min(weight*float64(s.held[need.holder()]), held) < free {
 		mayHold *= 2
 	}
-	if held(ofClient) > mayHold {
-		return false
-	}
+	return int64(held), held <= mayHold
+}
+
+func (n Need) holder() holder { return holder{client: n.Client, caller: n.Caller} }
+
+func (s *Shares) take(now mono.Time, need Need) {
 	if s.held == nil {
 		s.held, s.ending = map[holder]int64{}, map[mono.Time]map[holder]int64{}
 	}
@@ -72,9 +129,8 @@ func (s *Shares) Take(now mono.Time, b *Budget, p Purpose, need Need) bool {
 	if s.ending[end] == nil {
 		s.ending[end], s.soonest = map[holder]int64{}, min(s.soonest, end)
 	}
-	s.ending[end][ofCaller] += need.Bytes
-	s.count(need.Bytes, ofCaller, ofClient)
-	return true
+	s.ending[end][need.holder()] += need.Bytes
+	s.count(need.Bytes, need.holder(), need.holder().wholeClient())
 }
 
 func (s *Shares) count(bytes int64, caller, client holder) {

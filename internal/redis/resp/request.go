@@ -2,7 +2,6 @@ package resp
 
 import (
 	"cmp"
-	"hash/maphash"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/fair"
@@ -211,8 +210,6 @@ func (l *local) submit(j job) {
 	}
 }
 
-var clientSeed = maphash.MakeSeed()
-
 // lineUp is the part of submit that never waits. It reports whether there is room for more requests.
 func (l *local) lineUp(j job) (s *submitted, room bool) {
 	c := l.conn
@@ -221,9 +218,7 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	s.Pass = l.tx.Pass
 	// A smart client's connection is shared, and all that follows a reply would wait with it.
 	s.Pass.Waits = !c.smart
-	if !isPlainWrite(j.body) {
-		s.Pass.Client = uint32(maphash.Comparable(clientSeed, c.chargedAs))
-	}
+	identify(&s.Pass, c.chargedAs)
 	s.op.plenty = c.server.plenty.hintFor(j.body)
 	s.cost += l.likelyReply
 	l.likelyReply = 0

@@ -14,5 +14,17 @@
 
 **Cost.** A write that saves a reply takes a lock that all lanes share. After a restart or a change of leaders, a greedy client is a newcomer too, and can again take most of what is free.
 
-**What remains.** An independent test showed how large that cost is. A user that went from one leader to the next had 54 of another's 400 holds refused, where 0.3.0 refused 315. After two rolling restarts it was 367, where 0.3.0 refused none.
-The fix stays, since the old bug needed no restart. Only storing each reply's owner would close both. `room.TestKnownS26AGreedyClientCountsAsNewAfterEachRestart` shows the rest.
+**What that left.** An independent test showed how large that cost is. A user that went from one leader to the next had 54 of another's 400 holds refused, where 0.3.0 refused 315. After two rolling restarts it was 367, where 0.3.0 refused none.
+
+## The owner is stored
+
+**Fix.** At cluster version 2, a reply has four bytes that name its client. Each table sums its replies by owner as it applies them, and a node sums its tables (`room.Owners`). So the figure is exact at followers too, and after a restart or a repair.
+In a large cluster a leader may store few of the replies that fill its follower, so a heartbeat also names its sender's greediest client. A client is now a user, whatever its addresses, since twelve addresses were twelve shares. Its hash no longer has a seed that differs by process.
+
+**Options.** Sums kept in a table's value would be copied at every write, in proportion to the number of clients. Fixed counters by hash would again hold some clients to what others took.
+
+**Tests.** `sim.TestAGreedyClientGainsNothingByRestartsOrNewLeaders`, with the planted bug `replies-have-no-owner`, `kv.TestAReplyCountsAgainstItsOwnerWhereverItIsStored` and `room.TestAClientGainsNothingAtALeaderThatStoresNoneOfItsReplies`.
+
+**Cost.** The leader copies each reply once more, and every peer takes a lock that the node shares when it stores or drops one.
+
+**What remains.** Until an upgrade is finalized the estimate above is used, since 0.3.0 could not read an owner. Replies from before then, or from a backup, count against nobody until they end.

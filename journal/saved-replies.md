@@ -24,6 +24,6 @@ A loser's reply is a write, so a flood of losers could fill the cluster, and the
 The first design had one count and two thresholds, and judged a request by its words. An independent test emptied the reserve in three ways: with releases of absent keys, with ordinary commits, and through a small node's copies of larger nodes' replies.
 Now ordinary replies, the reserve and marks are counted apart, and a reply says which it is in. A request may use the reserve only if it did delete a key or take a timer away. Heartbeats say how full a node's budget is, and a leader goes by its fullest member.
 
-What a client holds is not known: followers store the replies too, and leaders change. Storing a client's id in each reply, and counting by it in each of thousands of tables, would cost more than it protects.
-So a node counts [what each client has taken through it](s26-others-replies.md). A client may hold four times what is free. Alone it gets four fifths, and a newcomer always finds room.
+We first guessed that storing a client's id in each reply would cost more than it protects. Two estimates failed, and [now it is stored](s26-others-replies.md). [The end of a hold](l20-no-room-for-a-confirms-reply.md) is held to no share.
+Otherwise one rule applies. A client may hold four times what is free. Alone it gets four fifths, and a newcomer always finds room.
 The same rule holds again among a client's connections, and among a gateway's callers, for which the gateway sends a number with each write.

@@ -1,0 +1,22 @@
+# L20: a confirm found no room for its reply
+
+**Who found it.** A review of what the journal admits.
+
+**How it showed.** Once a client had used up its share of the reserve, its confirms by `CAS.DO` or `ONCE` got `OOM`, and the held seats were lost.
+
+**Cause.** The budget was enforced at the wrong end. A hold was accepted without regard to the reply that would follow it.
+
+**Fix.** A hold reserves 128 bytes for that reply, beside the 256 for its value, and whatever the value does not gain is for the reply too. The reply then counts as a key, so a confirm leaves the node no fuller, and no share refuses it.
+A client could now turn all the keys' room into replies that nobody can delete. So once its own take a quarter, its new holds are refused.
+
+Across slots the reply is saved at the request's home, which does not see the holds. A part votes that it closes something, and for a client that has spent its share, it does so only for a hold. So no message changed, and old gateways need nothing new.
+The home cannot check that word, so it stops at five eighths of the room for one client. Holds that fill a node, on top of a quarter, stay below that with request keys of up to 40 bytes.
+
+**Options.** A larger reserve had been tried twice, and only moves the point. A confirm that saves no reply would be refused when it is sent again, though it had applied. Refusing holds as soon as the share is spent would let a flood of plain deletes stop the client's sale.
+Without the 128 bytes, a cluster full of holds whose confirms all grew by 256 bytes would end about a third over its limit.
+
+**Tests.** `sim.TestEveryHoldOfAFullClusterCanEndThoughItsClientHasSpentTheReserve` and `sim.TestAClientWhoseRepliesPileUpIsRefusedHoldsAndNeverConfirms`, with four planted bugs.
+
+**Cost.** A hold counts 576 bytes more than a sold seat, where it counted 384. So a node has room for about a quarter fewer holds.
+
+**What remains.** A reply that is far longer than its hold has paid for, such as a script's, is growth. It is refused on an overfull cluster, or at the five eighths. So is a basket across slots that also makes a new hold, from a client that may make none.

@@ -142,6 +142,8 @@ var storeBugs = []mutant{
 		[]edit{{"protocol/kv", "(base.IsHold() ||", "(true ||"}}},
 	{"replies-have-no-owner", "a client counts as new at each leader, and after each restart",
 		[]edit{{"protocol/ensemble", "need.Owners = &env.Budgets.Owners", ""}}},
+	{"full-node-is-no-heir", "in a full cluster, a node that stops hands nothing over",
+		[]edit{{"protocol/ensemble", "return env.Leaving &&", "return false &&"}}},
 	{"misfit-keeps-the-room", "a draft that does not fit even alone keeps the room from all others",
 		[]edit{{"protocol/ensemble", "&& env.Now >= s.waitsUntil:", "&& false:"}}},
 	{"misfits-take-turns", "two drafts that can never fit displace each other without a pause",

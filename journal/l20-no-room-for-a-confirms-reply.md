@@ -13,7 +13,7 @@ Across slots the reply is saved at the request's home, which does not see the ho
 The home cannot check that word, so it stops at five eighths of the room for one client. Holds that fill a node, on top of a quarter, stay below that with request keys of up to 40 bytes.
 
 **Options.** A larger reserve had been tried twice, and only moves the point. A confirm that saves no reply would be refused when it is sent again, though it had applied. Refusing holds as soon as the share is spent would let a flood of plain deletes stop the client's sale.
-Without the 128 bytes, a cluster full of holds whose confirms all grew by 256 bytes would end about a third over its limit.
+Without the 128 bytes, a cluster full of holds whose confirms all grew by 256 bytes ended 23% over its limit.
 
 **Tests.** `sim.TestEveryHoldOfAFullClusterCanEndThoughItsClientHasSpentTheReserve` and `sim.TestAClientWhoseRepliesPileUpIsRefusedHoldsAndNeverConfirms`, with four planted bugs.
 

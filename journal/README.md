@@ -183,6 +183,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R39](r39-replacement-in-another-zone.md) | a replacement in another zone stayed mostly empty |
 | [R46](r46-a-user-in-the-shell.md) | `TUTTI_USER` broke `tutti dev` |
 | [R22](r22-stalls-on-slow-disks.md) | stalls on slow disks and links (partly open) |
+| [R28](r28-full-cluster-hands-nothing-over.md) | a full cluster handed no leadership over |
 | [R47 and R48](r47-first-steps.md) | Ctrl-C left a node of `tutti dev` running, and the tutorial failed after the README |
 | [R53](r53-reads-of-busy-pools.md) | reads of busy pools ran out of time |
 | [R54](r54-open-with-ensembles-unheard.md) | `tutti open` passed while unresolved requests were out of reach |
@@ -196,6 +197,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L13](l13-damaged-writes.md) | a write that was damaged on its way passed a follower's seals (partly open) |
 | [L14](l14-founders-that-were-sealed.md) | a founder's early disk passed for one that had never had data (partly open) |
 | [L16](l16-revocations-that-a-node-missed.md) | a revoked password worked at nodes that had not heard (partly open) |
+| [L20](l20-no-room-for-a-confirms-reply.md) | a confirm found no room for its reply |
 | [L21](l21-date-jumps-under-a-mark.md) | a request's order rested on the time of day not jumping |
 | [L22](l22-phpredis-and-timeouts.md) | phpredis's cluster client takes TIMEOUT for false (open) |
 | [L23](l23-the-end-of-the-log.md) | damage to the end of the log passed for a torn write (partly open) |

@@ -76,6 +76,14 @@ func HasUnsent(c net.Conn) bool {
 	return info.Notsent_bytes > 1 // A FIN counts as one.
 }
 
+// Unread returns how many bytes have arrived for a connection, which may be wrapped in TLS, and are still in the kernel.
+func Unread(c net.Conn) (bytes int) {
+	if socket, ok := Underlying(c).(syscall.Conn); ok {
+		control(socket, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) })
+	}
+	return bytes
+}
+
 // infoOf makes a raw call, which cannot block. After an ordinary one, the goroutine may have to queue for a processor.
 func infoOf(c syscall.Conn) (info unix.TCPInfo, known bool) {
 	control(c, func(fd int) {

@@ -25,5 +25,8 @@ func Silence(*net.TCPConn) (silence time.Duration, known bool) { return 0, false
 // Drained cannot tell on this system.
 func Drained(*net.TCPConn) bool { return false }
 
+// Unread cannot tell on this system.
+func Unread(net.Conn) int { return 0 }
+
 // HasUnsent cannot tell on this system.
 func HasUnsent(net.Conn) bool { return false }

@@ -51,6 +51,8 @@ type fakeNode struct {
 	declines func(*kv.Lookup) bool
 	// passed is added to its clock.
 	passed atomic.Int64
+	// nows counts the readings of that.
+	nows atomic.Int64
 }
 
 type fakeRequest struct {
@@ -95,10 +97,14 @@ func (n *fakeNode) pending() (count int) {
 }
 
 func (n *fakeNode) Self() quorum.NodeID      { return self }
-func (n *fakeNode) Now() mono.Time           { return fakeNow + mono.Time(n.passed.Load()) }
 func (n *fakeNode) TimeOfDay() kv.Wall       { return fakeTimeOfDay }
 func (n *fakeNode) Incarnation() quorum.Boot { return fakeIncarnation }
 func (n *fakeNode) Meta() *meta.State        { return n.Routes().State }
+
+func (n *fakeNode) Now() mono.Time {
+	n.nows.Add(1)
+	return fakeNow + mono.Time(n.passed.Load())
+}
 
 func (n *fakeNode) Routes() (r *meta.Routes) {
 	n.with(func() { r = n.routes })

@@ -48,4 +48,4 @@ A pool in which one caller still sends an undeclared `WATCH` loses its other tra
 
 ## What remains
 
-[W14](w14-shared-connections.md) has it: callers who share a declared connection, and a first login sent by hand where there are no passwords.
+[W14](w14-shared-connections.md) has it: callers who share a declared connection. A first login or `HELLO 2` could be sent by hand too, so [those no longer count by themselves](w14-declarations-by-hand.md).

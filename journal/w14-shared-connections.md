@@ -18,6 +18,6 @@ Demanding a read between `WATCH` and `MULTI` would stop that test and no real pr
 
 For the same reason these remain. The last two get an error at every undisturbed run.
 
-- A library without a handshake is given `AUTH default~keeps-watch` by hand, as its first command, where there are no passwords. Or it is given `HELLO` with the name. An independent test sold a seat twice in both ways, with redis-rb. Those are the very bytes of its option, or of a program on a bare socket. A port or socket of its own for such clients would close this, and has not been built.
+- A library without a handshake is given `AUTH default~keeps-watch` by hand, as its first command, where there are no passwords. Or it is given `HELLO` with the name. An independent test sold a seat twice in both ways, with redis-rb. Those are the very bytes of its option, or of a program on a bare socket. A port or socket of its own for such clients would close this, and [has since been built](w14-declarations-by-hand.md).
 - A program ignores a refused `WATCH`, and its transaction takes another connection.
 - A program sends two `WATCH` commands, loses the first, and only reads that one's key.

@@ -74,6 +74,10 @@ SIGTERM answers the commands that have been read before the gateway exits.`,
 	// because an application behind it could sell those seats again. Turn it on for a gateway of its own, which only the
 	// replay uses, and stop that before "tutti open". See journal/names.md.
 	flags.BoolVar(&f.Replay, "replay", false, "serve keys that are closed until \"tutti open\"; with passwords, only to the admin's")
+	// --keeps-watch lets any Redis client use WATCH; there is no gain to measure. It is off because the gateway then refuses
+	// all other writes. Turn it on for a second gateway, if a library cannot declare that by itself. See
+	// journal/w14-declarations-by-hand.md.
+	flags.BoolVar(&f.KeepsWatch, "keeps-watch", false, "allow WATCH from any client, and refuse every write that it does not guard")
 	// --ca, and --cert with --key, turn on TLS towards the cluster and towards callers. Its cost was measured only for
 	// nodes: 17% of the peak. They are off because they need certificates. Turn on the first if the nodes have
 	// --credentials, and the others if callers come from other machines. See journal/tls.md.

@@ -87,7 +87,7 @@ func BenchmarkLockHold(b *testing.B) {
 			trial{fmt.Sprint("MSET_", keys), clean, fill},
 			trial{fmt.Sprint("DEL_", keys), fill, clean},
 			trial{fmt.Sprint("MGET_", keys), fill, manyKeys("MGET", keys, 16)},
-			trial{fmt.Sprint("WATCH_", keys), encodeRequest("HELLO", "2", "SETNAME", "keeps-watch"), manyKeys("WATCH", keys, 16)}) // MGET has left the keys.
+			trial{fmt.Sprint("WATCH_", keys), encodeRequest("HELLO", "3", "SETNAME", "keeps-watch"), manyKeys("WATCH", keys, 16)}) // MGET has left the keys.
 	}
 	trials = append(trials,
 		trial{"MSET_4096_long_keys", manyKeys("DEL", 4096, 1024), manyKeys("MSET", 4096, 1024, strings.Repeat("v", 1000))},

@@ -330,7 +330,7 @@ func (c *conn) call(args ...string) any {
 
 // declare opens the connection as one that may watch, and reports whether that worked.
 func (c *conn) declare(patience time.Duration) bool {
-	out, err := c.do(patience, []string{"HELLO", pick("2", "2", "3"), "SETNAME", "keeps-watch"})
+	out, err := c.do(patience, []string{"HELLO", pick("2", "2", "3"), "SETNAME", "keeps-watch"}, []string{"CLIENT", "SETINFO", "LIB-NAME", "audit"})
 	return err == nil && codeOf(out[0]) == ""
 }
 

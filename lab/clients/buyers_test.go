@@ -27,7 +27,7 @@ type buyerLibrary struct {
 	name string
 	// start returns the way to take steps with a client of a kind, which is "plain" or "cluster".
 	start func(t testing.TB, addr, kind string) sender
-	// declarations lists the arguments of "open" with which it may watch.
+	// declarations lists the arguments of "open" with which it may watch. A library whose handshake has neither HELLO nor CLIENT SETINFO has none.
 	declarations [][]string
 }
 

@@ -44,6 +44,7 @@ func compareWithRedis(t *testing.T, tuttiAddr string) {
 			tuttiWatcher, redisWatcher := dialRaw(t, tuttiAddr), dialRaw(t, redisAddr)
 			for _, c := range []rawConn{tuttiWatcher, redisWatcher} {
 				c.do(t, "HELLO", strconv.Itoa(2+seed%2), "SETNAME", "keeps-watch")
+				c.do(t, "CLIENT", "SETINFO", "LIB-NAME", "differential")
 			}
 			g := newGenerator(seed)
 			var history [][]string

@@ -18,22 +18,19 @@ func scriptBuyer(name string, declarations [][]string, interpreter string, args 
 	}, declarations}
 }
 
-// onlyByUser is for libraries whose handshake has neither HELLO nor CLIENT SETINFO.
-var onlyByUser = [][]string{byUser}
-
 var (
 	ioredis   = scriptBuyer("ioredis 6", eitherWay, "node", "testdata/buyer.mjs", "ioredis")
 	nodeRedis = scriptBuyer("node-redis", eitherWay, "node", "testdata/buyer.mjs", "node-redis")
-	phpredis  = scriptBuyer("phpredis", onlyByUser, "php", "testdata/buyer.php")
+	phpredis  = scriptBuyer("phpredis", nil, "php", "testdata/buyer.php")
 )
 
 func init() {
 	buyerLibraries = append(buyerLibraries, ioredis, nodeRedis, phpredis,
 		scriptBuyer("ioredis 5", eitherWay, "node", "testdata/buyer.mjs", "ioredis5"),
 		scriptBuyer("valkey-glide", eitherWay, "node", "testdata/buyer.mjs", "valkey-glide"),
-		scriptBuyer("redis-py 4", onlyByUser, python, "testdata/buyer.py"),
+		scriptBuyer("redis-py 4", nil, python, "testdata/buyer.py"),
 		scriptBuyer("redis-py 7", eitherWay, "env", withRedisPy7, python, "testdata/buyer.py"),
-		scriptBuyer("redis-rb", onlyByUser, "ruby", "testdata/buyer.rb"))
+		scriptBuyer("redis-rb", nil, "ruby", "testdata/buyer.rb"))
 }
 
 // The library sends the write again on a new connection, which has had no MULTI.

@@ -40,6 +40,8 @@ type stall struct {
 	paths []*brittlePath
 	send  sender
 	seats int
+	// keepsWatch is that of the next gateway.
+	keepsWatch bool
 }
 
 func newStall(t *testing.T, library buyerLibrary, in setting) *stall {
@@ -80,7 +82,7 @@ func (s *stall) handOver() {
 // replaceGateway puts a gateway that knows nothing of the past at the old one's address.
 func (s *stall) replaceGateway() {
 	path := s.paths[0]
-	g, err := gateway.Start(gateway.Config{Addrs: []string{s.nodes[0].addr}, Listen: "127.0.0.1:0", Advertise: path.addr})
+	g, err := gateway.Start(gateway.Config{Addrs: []string{s.nodes[0].addr}, Listen: "127.0.0.1:0", Advertise: path.addr, KeepsWatch: s.keepsWatch})
 	devtest.Must(s.t, err)
 	s.t.Cleanup(func() {
 		path.snap() // A watch would prolong the stop.
@@ -276,6 +278,11 @@ func testWatches(t *testing.T, library buyerLibrary, in setting) {
 	}
 	for _, declaration := range library.declarations {
 		s.expectWatchesKept(in, declaration...)
+	}
+	if library.declarations == nil && in.way == "gateway" {
+		s.keepsWatch = true
+		s.replaceGateway()
+		s.expectWatchesKept(in)
 	}
 }
 

@@ -199,7 +199,7 @@ func (c *Conn) openWatcher() error {
 		return err
 	}
 	w.who, w.viaGateway = c.who, c.viaGateway
-	if err := errors.Join(w.SetDeadline(c.deadline), w.call("HELLO", "2", "SETNAME", "keeps-watch")); err != nil {
+	if err := errors.Join(w.SetDeadline(c.deadline), w.call("HELLO", "2", "SETNAME", "keeps-watch"), w.call("CLIENT", "SETINFO", "LIB-NAME", "workload")); err != nil {
 		w.Close()
 		return err
 	}

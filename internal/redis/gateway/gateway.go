@@ -59,6 +59,8 @@ type Config struct {
 	Insecure bool
 	// Advertise is the HOST:PORT that cluster clients are told. By default it is the one they reached.
 	Advertise string
+	// KeepsWatch lets every caller use WATCH, and lets none write without it.
+	KeepsWatch bool
 
 	Log     *slog.Logger
 	Version string
@@ -117,7 +119,7 @@ func Start(cfg Config) (*Gateway, error) {
 	if err := g.sockets.Blind(g.listeners.callers[0].Addr()); err != nil {
 		cfg.Log.Warn("a hang-up that is stuck behind a long pipeline is seen late; allow the gateway AF_NETLINK sockets", "error", err)
 	}
-	g.front = resp.NewServer(resp.Config{Gateway: door{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections, Ledger: ledger})
+	g.front = resp.NewServer(resp.Config{Gateway: door{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections, Ledger: ledger, KeepsWatch: cfg.KeepsWatch})
 
 	ctx, cancel := context.WithCancel(context.Background())
 	g.stopBackground = cancel

@@ -134,7 +134,7 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c.budget.account = s.Ledger.Open(c.chargedAs, c.recall)
 	c.budget.member = c.budget.rota.Join(c.chargedAs)
 	c.replies.init(c)
-	c.role = s.firstRole()
+	c.role, c.guard.declared = s.firstRole(), s.KeepsWatch
 	if s.Gateway != nil {
 		upstream := s.Gateway.Open(socket, &c.sender, c.budget.account)
 		c.forwarder = &forwarder{conn: c, passage: upstream, upstream: upstream}

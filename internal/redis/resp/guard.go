@@ -14,8 +14,8 @@ import (
 const (
 	// keepsWatch declares it as a connection's name, within a library's handshake.
 	keepsWatch = "keeps-watch"
-	// watcherSuffix declares it at the end of a user's name. That is for libraries whose handshake has no command
-	// of its own, so that a name in it cannot be told from one that a caller has sent once.
+	// watcherSuffix declares it at the end of a user's name. Where there are passwords that needs no handshake,
+	// since a connection on which the login is not repeated can write nothing.
 	watcherSuffix = "~" + keepsWatch
 )
 
@@ -25,8 +25,8 @@ const watchGrace = time.Second
 var (
 	errWatchRefused = wire.Errorf(wire.NoWatch, "WATCH is refused, because this client could lose the watch unseen, and then write unguarded. "+
 		"Use CAS.SET or a script. Or make a separate client for watched transactions, and set its library's option for the connection's name to "+
-		keepsWatch+", or for the user to default"+watcherSuffix+", as older libraries must. Never send either by hand, since the library would not repeat it. "+
-		"Without a library, begin every connection with HELLO 2 SETNAME "+keepsWatch)
+		keepsWatch+". Never send that by hand, since the library would not repeat it. Older libraries must instead use a gateway that runs with --"+keepsWatch+
+		" or, where there are passwords, log in as default"+watcherSuffix)
 	errSecondWatch = wire.Errorf(wire.NoWatch, "a "+keepsWatch+" connection takes one WATCH for each transaction, because a second would hide "+
 		"the loss of the first; start again, with all the keys in one WATCH")
 	errUnwatchedKey = wire.Errorf(wire.NoWatch, "a "+keepsWatch+" connection writes only keys that it watches, because its client may have lost "+
@@ -42,8 +42,10 @@ var (
 
 // guard decides whether a connection may watch. RESET does not clear it, since other callers may be relying on it.
 type guard struct {
-	// declared is set for good once the connection's opening has made the declaration.
+	// declared is set for good once the connection's opening, or its address, has made the declaration.
 	declared bool
+	// suffixed is set if its first command was a login with watcherSuffix.
+	suffixed bool
 	// refused is set for good by a WATCH without the declaration. Any later transaction may be that of a caller who has overlooked the error.
 	refused bool
 	// overlapped counts the two WATCH commands that last overlapped, less the MULTI and UNWATCH commands since. Each may be
@@ -53,7 +55,7 @@ type guard struct {
 
 // noteHandshake is told whether all that the connection has sent is its library's handshake.
 func (s *session) noteHandshake(inHandshake bool) {
-	s.guard.declared = s.guard.declared || inHandshake && s.name == keepsWatch
+	s.guard.declared = s.guard.declared || inHandshake && (s.name == keepsWatch || s.guard.suffixed)
 }
 
 // heldToWatch reports whether the connection may write only what it watches. A name that was sent by hand

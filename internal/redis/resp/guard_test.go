@@ -14,7 +14,7 @@ import (
 // watcher opens the connection as one that may watch.
 func (c *testClient) watcher() *testClient {
 	c.t.Helper()
-	c.script("HELLO 2 SETNAME keeps-watch => [...")
+	c.script(naming + "\n" + introduction)
 	return c
 }
 
@@ -49,10 +49,13 @@ func TestOnlyADeclarationInTheHandshakeAllowsAWatch(t *testing.T) {
 		"a TUTTI command":             {"TUTTI.CLOCK => [..."},
 		"the Go client's handshake":   {"TUTTI.CLUSTER => [...", "TUTTI.CLOCK => [..."},
 		"a name alone":                {naming},
+		"a login alone":               {login},
+		"a greeting in RESP2 alone":   {"HELLO 2 SETNAME keeps-watch => [..."},
+		"a login in such a greeting":  {"HELLO 2 AUTH default~keeps-watch x => [..."},
 		"a name after a greeting":     {hello, naming},
 		"a name after a library's":    {introduction, naming, introduction},
-		"a second greeting":           {hello, "HELLO 2 SETNAME keeps-watch => [..."},
-		"a greeting after a library":  {introduction, "HELLO 2 SETNAME keeps-watch => [..."},
+		"a second greeting":           {hello, "HELLO 3 SETNAME keeps-watch => map..."},
+		"a greeting after a library":  {introduction, "HELLO 3 SETNAME keeps-watch => map..."},
 		"a handshake after a command": {"GET b => nil", naming, introduction},
 		"a handshake after RESET":     {"RESET => RESET", naming, introduction},
 		"a login after a greeting":    {hello, login},
@@ -69,6 +72,12 @@ func TestOnlyADeclarationInTheHandshakeAllowsAWatch(t *testing.T) {
 			t.Errorf("after %s, WATCH was answered %s", name, reply)
 		}
 	}
+}
+
+func TestAnAddressDeclaresForEveryConnection(t *testing.T) {
+	f := start(t, Config{KeepsWatch: true})
+	f.dial().script("WATCH a => OK\n" + sale)
+	f.dial().script(abortedSale + "\nRESET => RESET\nSET a lost => NOWATCH...\nGET a => sold")
 }
 
 // Many callers may share the connection, and any of them may have overlooked a refusal.
@@ -93,7 +102,7 @@ func TestADeclaredConnectionWritesOnlyUnderAWatch(t *testing.T) {
 	f := start(t, Config{})
 	for _, declaration := range []string{
 		naming + "\n" + introduction, "PING => PONG\n" + naming + "\n" + introduction, "HELLO 2 => [...\n" + naming + "\n" + introduction,
-		"HELLO 2 SETNAME keeps-watch => [...", "AUTH default~keeps-watch x => OK", "HELLO 2 AUTH default~keeps-watch x => [...",
+		"HELLO 3 SETNAME keeps-watch => map...", "AUTH default~keeps-watch x => OK\n" + introduction, "HELLO 3 AUTH default~keeps-watch x => map...",
 	} {
 		c := f.dial()
 		c.script(declaration + "\n" + abortedSale + "\nWATCH a => OK\n" + sale)

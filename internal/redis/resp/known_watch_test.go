@@ -8,8 +8,8 @@ import (
 )
 
 // Ann's library opens its connections in silence, so it does not repeat what she has sent by hand.
-func TestKnownW14ADeclarationByHandIsLostWithItsConnection(t *testing.T) {
-	for _, declaration := range []string{"AUTH default~keeps-watch x", "HELLO 2 SETNAME keeps-watch"} {
+func TestKnownW14AHandshakeThatIsImitatedByHandIsLostWithItsConnection(t *testing.T) {
+	for _, declaration := range [][]string{{"CLIENT SETNAME keeps-watch", "CLIENT SETINFO LIB-NAME redis-py"}, {"HELLO 3 SETNAME keeps-watch"}} {
 		f := start(t, Config{})
 		lastReply := func(commands ...string) (reply string) {
 			c := f.dial()
@@ -19,7 +19,7 @@ func TestKnownW14ADeclarationByHandIsLostWithItsConnection(t *testing.T) {
 			}
 			return reply
 		}
-		watching := lastReply(declaration, "WATCH a") == "OK"
+		watching := lastReply(append(declaration, "WATCH a")...) == "OK"
 		f.dial().script("SET a bob => OK")
 		if watching {
 			lastReply("MULTI", "SET a ann", "EXEC")

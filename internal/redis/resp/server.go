@@ -76,6 +76,8 @@ type Config struct {
 	Version string
 	// Flushable allows FLUSHALL on a node.
 	Flushable bool
+	// KeepsWatch counts every connection as having made the declaration in guard.go.
+	KeepsWatch bool
 	// MaxConnections defaults to 20,000.
 	MaxConnections int
 	// BufferBytes is the memory that all connections share for large requests, transactions

@@ -40,7 +40,8 @@ func (c *conn) hello(args command.Args) *wire.Error {
 	if c.role == auth.None {
 		return wire.Errorf(wire.NoAuth, "Authentication required: send AUTH first, or HELLO <version> AUTH <user> <password>.")
 	}
-	c.noteHandshake(c.opening.noteHello())
+	// A library that opens in silence speaks only RESP2, so a first HELLO 2 may be its caller's.
+	c.noteHandshake(c.opening.noteHello() && resp3)
 	c.resp3, c.out.RESP3 = resp3, resp3
 	proto := 2
 	if resp3 {
@@ -86,7 +87,7 @@ func logInAs(c *conn, name, password string) *wire.Error {
 	user, declares := strings.CutSuffix(name, watcherSuffix)
 	err := c.login(user, password)
 	if err == nil && c.opening.noteLogin() && declares {
-		c.guard.declared = true
+		c.guard.suffixed, c.guard.declared = true, c.guard.declared || c.server.checksPasswords()
 	}
 	return err
 }

@@ -105,10 +105,11 @@ func TestSecuredCluster(t *testing.T) {
 	eventually(t, func() error { _, err := s.Node("n3").Views(t.Context()); return err })
 }
 
-// converse sends commands to every node, of which all but one must forward them, and returns the last reply.
+// converse sends commands to every node, and returns the last reply, on which all must agree that do not redirect it. A write is forwarded.
 func (s secured) converse(t *testing.T, c auth.Client, commands ...string) (reply string) {
 	eventually(t, func() error {
-		for i, addr := range s.Addrs() {
+		reply = ""
+		for _, addr := range s.Addrs() {
 			earlier := reply
 			conn, err := tls.Dial("tcp", addr, c.TLS)
 			if err != nil {
@@ -120,7 +121,9 @@ func (s secured) converse(t *testing.T, c auth.Client, commands ...string) (repl
 				fmt.Fprintf(conn, "%s\r\n", command)
 				reply, _ = replies.ReadString('\n')
 			}
-			if i > 0 && reply != earlier || strings.Contains(reply, "NOTAPPLIED ") {
+			if strings.HasPrefix(reply, "-MOVED") {
+				reply = earlier
+			} else if earlier != "" && reply != earlier || strings.Contains(reply, "NOTAPPLIED ") {
 				return fmt.Errorf("%s says %q, after %q", addr, reply, earlier)
 			}
 		}

@@ -95,7 +95,7 @@ func TestAConnectionThatWasRefusedAWatchRunsNoMoreTransactions(t *testing.T) {
 func TestATransactionBehindARefusedWatchIsNotForwarded(t *testing.T) {
 	f := start(t, Config{})
 	f.node.giveAway(3)
-	f.dial().script("GET a => forwarded\nWATCH a => CLUSTERDOWN_NOWATCH...\n" + abortedSale + "\n" + abortedSale)
+	f.dial().script("SET a 1 => forwarded\nWATCH a => CLUSTERDOWN_NOWATCH...\n" + abortedSale + "\n" + abortedSale)
 }
 
 func TestADeclaredConnectionWritesOnlyUnderAWatch(t *testing.T) {

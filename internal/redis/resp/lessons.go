@@ -2,8 +2,10 @@ package resp
 
 import (
 	"maps"
+	"slices"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -13,7 +15,10 @@ import (
 // given a lesson: one slot is redirected, with all of its later commands, so none of those overtakes the first.
 
 const (
-	// lessonAfter is how long a connection must have been forwarded to an unchanged leader.
+	// A read begins a lesson once its leader has lasted settledAfter. Until then nodes may disagree, and send clients to each other.
+	settledAfter = time.Second
+	// A write begins one only if the connection has been forwarded to an unchanged leader for lessonAfter. Most clients read
+	// meanwhile, and then no write of theirs is ever redirected.
 	lessonAfter = 5 * time.Second
 	// A client that has had mostLessons does not learn.
 	mostLessons = 64
@@ -21,10 +26,22 @@ const (
 
 // lessons are those of one connection, and belong to its goroutine.
 type lessons struct {
+	// served is set by its first command on keys.
+	served bool
 	// routes is nil until a command has been forwarded. It is the node's as of since.
 	routes *meta.Routes
 	since  time.Time
 	bySlot map[int]lesson
+}
+
+// followRoutes keeps pastRoutes about settledAfter old, until the shutdown.
+func (s *Server) followRoutes() {
+	const samples = 4
+	recent := slices.Repeat([]*meta.Routes{s.pastRoutes.Load()}, samples)
+	for i := 0; wait.For(s.life, settledAfter/samples); i = (i + 1) % samples {
+		s.pastRoutes.Store(recent[i])
+		recent[i] = s.Backend.Routes()
+	}
 }
 
 type lesson struct {
@@ -37,14 +54,16 @@ func (l lesson) lapsed(routes *meta.Routes, at int, now time.Time) bool {
 	return routeOf(routes, at).Node != l.leader && now.Sub(l.lastUsed) > quietAfterRedirect
 }
 
-// consider is told of a command that could be forwarded, on a connection with nothing under way. It may begin a lesson.
-func (all *lessons) consider(routes *meta.Routes, at int, now time.Time) {
+// areOverdue is told of a command that could be forwarded. It reports whether that should begin a lesson even if it writes.
+func (all *lessons) areOverdue(routes *meta.Routes, at int, now time.Time) bool {
 	if all.routes == nil || routeOf(all.routes, at) != routeOf(routes, at) {
 		all.routes, all.since = routes, now
 	}
-	if now.Sub(all.since) < lessonAfter {
-		return
-	}
+	return now.Sub(all.since) >= lessonAfter
+}
+
+// begin starts a lesson, unless the slot has one or there are too many.
+func (all *lessons) begin(routes *meta.Routes, at int, now time.Time) {
 	all.routes = nil
 	if all.bySlot == nil {
 		all.bySlot = make(map[int]lesson)

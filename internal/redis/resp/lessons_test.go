@@ -14,15 +14,28 @@ func taught(t *testing.T) (c *testClient, redirected time.Time) {
 	t.Parallel()
 	f := start(t, Config{})
 	leading, c := f.node.Routes(), f.dial()
-	f.node.giveAway(0)
 	f.node.giveAway(3)
-	c.script("SET a 0 => forwarded")
-	time.Sleep(lessonAfter)
-	c.script("GET a => MOVED 15495 10.0.0.2:7379\nGET b => forwarded")
+	c.script("GET a => MOVED 15495 10.0.0.2:7379")
 	redirected = time.Now()
 	c.script("SET a 1 => MOVED 15495 10.0.0.2:7379")
 	f.node.with(func() { f.node.routes = leading })
 	return c, redirected
+}
+
+func TestOneReadCorrectsAnOldMapOnceTheLeaderHasSettled(t *testing.T) {
+	t.Parallel()
+	f := start(t, Config{})
+	early, reader, writer := f.dial(), f.dial(), f.dial()
+	early.script("GET a => nil")
+	reader.script("GET a => nil")
+	f.node.giveAway(3)
+	early.script("GET a => forwarded")
+	f.dial().script("GET a => MOVED...")
+	f.await("the leader has settled", func() bool { return f.pastRoutes.Load() == f.node.Routes() })
+	reader.script("GET a => MOVED...")
+	writer.script("SET a 1 => forwarded")
+	time.Sleep(lessonAfter)
+	writer.script("SET a 2 => MOVED...")
 }
 
 func TestAClientWithAnOldMapIsRedirectedInTheEndAndNotOvertaken(t *testing.T) {

@@ -103,6 +103,7 @@ func (l *local) answerLookup(a *lookahead, p *parsed) bool {
 	p.listing.Write(c.out, p.lookup.Keys)
 	c.out.RESP3 = c.resp3
 	c.answered[Read]++
+	l.lessons.served = true
 	return true
 }
 

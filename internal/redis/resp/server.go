@@ -110,6 +110,7 @@ type Server struct {
 	// onward is what Embed has returned, or nil.
 	onward          Onward
 	forwardedWrites forwardedWrites
+	pastRoutes      atomic.Pointer[meta.Routes]
 	leaving         atomic.Bool // set by Dismiss
 	// life ends when the shutdown begins.
 	life    context.Context
@@ -147,6 +148,8 @@ func NewServer(c Config) *Server {
 	s.turnstiles.ledger = c.Ledger
 	if c.Embed != nil && s.isNode() {
 		s.onward = c.Embed(s)
+		s.pastRoutes.Store(new(meta.Routes))
+		go s.followRoutes()
 	}
 	return s
 }

@@ -156,7 +156,7 @@ func TestTopology(t *testing.T) {
 		CLUSTER KEYSLOT x{c} => 7365
 		CLUSTER INFO => cluster_state:ok...
 		TUTTI.PEERS 0 => [10.0.0.2:7379 10.0.0.1:7379]
-		GET c => forwarded`, one, two))
+		GET c => MOVED 7365 10.0.0.2:7379`, one, two))
 	c.send("CLUSTER NODES", "TUTTI.MAP "+etag)
 	c.expect(one + " 10.0.0.1:7379@7380 myself,master - 0 0 1 connected 0-4095 8192-16383\n" +
 		two + " 10.0.0.2:7379@7380 master - 0 0 2 connected 4096-8191\n")

@@ -102,8 +102,14 @@ func sendAway(c *conn, routes *meta.Routes, at int) *wire.Error {
 	if err := l.dismissal.check(c, routes, at); err != nil {
 		return err
 	}
+	old, first := c.server.pastRoutes.Load(), !l.lessons.served
+	l.lessons.served = true
 	if ledElsewhere(c.server.Backend, routes, at) && c.mayBeRedirected() && !l.steering.busy() {
-		l.lessons.consider(routes, at, now)
+		// A new connection's first read may be asking who leads.
+		settled := first || routeOf(old, at) == routeOf(routes, at)
+		if l.lessons.areOverdue(routes, at, now) || settled && !c.call.Spec.Writes && !c.inMulti() {
+			l.lessons.begin(routes, at, now)
+		}
 	}
 	if to, bound := l.lessons.bind(routes, at, now); bound {
 		return c.server.redirect(routes.State, at, to)

@@ -109,10 +109,11 @@ func TestACommandDoesNotOvertakeOneThatWasForwarded(t *testing.T) {
 	for _, later := range []string{"SET a 2", "GET a", "MULTI\r\nSET a 2\r\nEXEC", "EVAL return(redis.call('get',KEYS[1])) 1 a"} {
 		f := start(t, Config{})
 		leading, c, reads := f.node.Routes(), f.dial(), 0
+		f.node.giveAway(0)
 		f.node.giveAway(3)
 		f.onward.stall(true)
-		c.send("GET a")
-		f.expectForwarded("GET a")
+		c.send("SET {f}x 0", "GET a") // With the first under way, the read is not redirected.
+		f.expectForwarded("SET {f}x 0", "GET a")
 		f.node.with(func() {
 			f.node.routes, f.node.afterRead = leading, func() { reads++ }
 			f.node.declines = func(*kv.Lookup) bool { reads++; return false }

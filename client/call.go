@@ -76,6 +76,8 @@ type attempt struct {
 	hops     uint8   // redirections since the last pause
 	pauses   uint8
 	late     uint8 // refusals so slow that it may have missed startBy
+	// place is its name in the queue for marked keys, once it has met one.
+	place uint32
 	// downAt is the route of the highest epoch by which it was refused for want of a majority, or zero.
 	downAt   route
 	route    route         // of the slot when the call was last dispatched
@@ -170,7 +172,7 @@ func (c *Call) doAt(at *node, args []string) {
 		c.invalid = fmt.Errorf("%s would hold up a shared connection: use Client.Wait or Client.Watch", name)
 		return
 	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT",
-		"TUTTI.BY", "TUTTI.GROUP", "TUTTI.RELAY", "TUTTI.REPLAY", "TUTTI.TUNNEL", "TUTTI.TUNNELLED":
+		"TUTTI.AGAIN", "TUTTI.BY", "TUTTI.GROUP", "TUTTI.RELAY", "TUTTI.REPLAY", "TUTTI.TUNNEL", "TUTTI.TUNNELLED":
 		c.describe(kindOther, false, name)
 		c.invalid = fmt.Errorf("%s needs a connection of its own: use CompareAndSet, or a Redis client", name)
 		return

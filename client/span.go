@@ -59,6 +59,8 @@ type conductor struct {
 	underWay int
 	trouble  error
 	paused   bool
+	// renewal is stopped when the call is done.
+	renewal *time.Timer
 	// over is nil until somebody waits for it to be closed, after the last step.
 	over chan struct{}
 }
@@ -110,7 +112,20 @@ func (b *batch) conduct(call *Call) {
 func (d *conductor) start(b *batch) {
 	b.client.conductors.add(d)
 	d.mu.Lock()
+	d.renewal = time.AfterFunc(basket.RenewEvery, d.renew)
 	d.proceed(b, d.machine.Start())
+}
+
+func (d *conductor) renew() {
+	b := batch{client: d.client, now: d.client.now()}
+	d.mu.Lock()
+	if d.call == nil {
+		d.mu.Unlock()
+		return
+	}
+	d.renewal.Reset(basket.RenewEvery)
+	d.proceed(&b, d.machine.Renew())
+	b.flush()
 }
 
 // proceed starts some steps, and ends the call if its outcome is known. It unlocks mu.
@@ -120,6 +135,7 @@ func (d *conductor) proceed(b *batch, steps []basket.Step) {
 	var err error
 	if known && call != nil {
 		err, d.call = d.conclude(call, &result, fate), nil
+		d.renewal.Stop()
 	}
 	d.underWay += len(steps)
 	if d.underWay == 0 {

@@ -59,6 +59,8 @@ The mirror of that is a saved reply that outlives its writes, so that a replay i
 
 ## Why it makes progress
 
+This is how release 0.3.0 did it. [One order of waiting](one-order-of-waiting.md) has replaced all of it, except that no step waits at a node.
+
 - **No deadlock.** All slots are prepared at once. If one is busy, the coordinator releases those after it, asks that one until it is free, and then prepares the rest. So it waits only while holding lower slots, and the lowest busy slot rises with each round.
 - **No step waits at a node.** Replies leave a connection in order. The first design parked a prepare behind the mark, where it could hold up the reply to the very Decide that would free it. The same goes for plain commands on the Go client's shared connections. So those get `TRYAGAIN`, and come again after about 0.4 ms or a third of their wait so far. Only a stock client's own connection waits at the node.
 - **Guards and takes are counts,** so a hot key's entry does not grow with the requests under way. But then they may never all be gone. A request that needs them gone, such as `POOL.GET` or the write that closes a sale, starts a *lull*, in which the key takes no new ones. After a lull the key stays open for three times as long.

@@ -29,7 +29,7 @@ var catalog = slices.Concat(
 	historyBugs,
 	commandBugs,
 	basketBugs,
-	marketBugs,
+	marketBugs, queueBugs,
 	interpreterBugs,
 	scriptBugs,
 	sharingBugs,

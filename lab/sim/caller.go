@@ -3,6 +3,7 @@ package sim
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -45,6 +46,9 @@ const (
 type commandOp struct {
 	call  command.Call
 	reply []byte
+	// place and heldUp are as in a call of the Go client.
+	place  uint32
+	heldUp time.Duration
 }
 
 func callOf(args command.Args) command.Call {
@@ -94,10 +98,15 @@ func (c *caller) do(words []string, timeout time.Duration, done func(any, error)
 
 // call sends a command of one slot after a pause, and again for as long as it has certainly not applied.
 func (c *caller) call(args command.Args, pause, deadline time.Duration, done func(any, error)) {
-	w, op := c.w, &commandOp{call: callOf(args)}
+	c.callAgain(&commandOp{call: callOf(args)}, pause, deadline, done)
+}
+
+func (c *caller) callAgain(op *commandOp, pause, deadline time.Duration, done func(any, error)) {
+	w := c.w
 	c.underWay++
 	w.after(pause, func() {
 		c.send(op, deadline, func(outcome kv.Outcome) {
+			next := &commandOp{call: op.call, place: op.place, heldUp: op.heldUp}
 			switch c.underWay--; {
 			case outcome == kv.Done:
 				done(op.result())
@@ -105,8 +114,12 @@ func (c *caller) call(args command.Args, pause, deadline time.Duration, done fun
 				done(nil, client.ErrUnknown)
 			case outcome == kv.Full || outcome == kv.OverBudget || w.now >= deadline:
 				done(nil, client.ErrNotApplied)
+			case outcome == kv.Undecided:
+				pause := basket.Pause(op.heldUp, w.rand.Uint64())
+				next.heldUp, next.place = op.heldUp+pause, cmp.Or(op.place, w.rand.Uint32())
+				c.callAgain(next, pause, deadline, done)
 			default:
-				c.call(args, w.upTo(w.lease/8), deadline, done)
+				c.callAgain(next, w.upTo(w.lease/8), deadline, done)
 			}
 		})
 	})
@@ -141,11 +154,12 @@ func (c *caller) send(op *commandOp, deadline time.Duration, done func(kv.Outcom
 			end(lag+w.upTo(w.latency), outcome)
 		}
 	}
-	sent := n.clock.Now()
-	req := &kv.Request{Op: op, Slot: slot.Of(op.call.Args[1]), Pass: c.pass, StartBy: sent.Add(window), Incarnation: n.bootID, Finish: answer}
+	sent, pass := n.clock.Now(), c.pass
+	pass.Place = op.place
+	req := &kv.Request{Op: op, Slot: slot.Of(op.call.Args[1]), Pass: pass, StartBy: sent.Add(window), Incarnation: n.bootID, Finish: answer}
 	if lag, lost := w.carry(link, requestsLost); !lost {
 		n.later(lag+w.upTo(w.latency), func() {
-			w.tx.MayPass, w.tx.Arrived, w.tx.Pass = w.chance(0.5), sent, c.pass
+			w.tx.MayPass, w.tx.Arrived, w.tx.Pass = w.chance(0.5), sent, pass
 			if n.core.Read(id, &w.tx, op) {
 				answer(kv.Done, 0)
 			} else {
@@ -177,6 +191,17 @@ func (c *caller) coordinate(args command.Args, timeout time.Duration, done func(
 	binary.BigEndian.PutUint64(seed[8:], w.rand.Uint64())
 	co := &coordination{caller: c, machine: basket.NewCoordinator(request, seed, timeout), several: several, began: w.now, deadline: w.now + timeout, done: done}
 	co.proceed(co.machine.Start())
+	w.after(basket.RenewEvery, co.renew)
+}
+
+func (co *coordination) renew() {
+	if _, _, known := co.machine.Outcome(); known || co.dead {
+		return
+	}
+	if co.w.now >= co.thawsAt {
+		co.proceed(co.machine.Renew())
+	}
+	co.w.after(basket.RenewEvery, co.renew)
 }
 
 func (co *coordination) end(reply any, err error) {

@@ -4,36 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
-
-// One round of prepares takes longer here than a request may wait with marks, so each lets go of what it has
-// just got. Most crowds are through in under 4 s, and about one in fifteen takes over twice that.
-func TestKnownR22OverlappingBasketsLivelockOnSlowDisksAndLinks(t *testing.T) {
-	t.Parallel()
-	w := newWorld(*storyStream, nil)
-	w.params = calm(3, 3)
-	w.lease, w.latency, w.syncTime = time.Second, 83*time.Millisecond, 125*time.Millisecond
-	err := w.try(func() {
-		w.found()
-		w.settle()
-		m := w.marketOf(seedsWithoutMarket + 1)
-		for range 1000 {
-			began := w.now
-			m.stampede()
-			w.require(w.now-began < 8*time.Second, "no progress: it takes %v until eight requests are answered", w.now-began)
-		}
-	}).Err
-	if err != nil && !strings.Contains(err.Error(), "requests are answered") {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "R22", err)
-}
 
 // chargeForSending makes a node pause for the processor time that its messages have cost.
 func (n *node) chargeForSending(each time.Duration) {

@@ -1,104 +1,16 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // Scripts in which a request runs out of time on a healthy cluster.
-
-const gatewaysPatience = 1400 * time.Millisecond
-
-// doLikeAGateway is do, but a command of one slot that meets marks pauses as it does in the Go client.
-func (c *caller) doLikeAGateway(line string, done func(any, error)) {
-	op, deadline := &commandOp{call: callOf(wordsOf(line))}, c.w.now+gatewaysPatience
-	if _, err := op.call.Slot(); err != nil {
-		c.do(strings.Fields(line), gatewaysPatience, done)
-		return
-	}
-	c.underWay++
-	var try func(heldUp time.Duration)
-	try = func(heldUp time.Duration) {
-		c.send(op, deadline, func(outcome kv.Outcome) {
-			if outcome == kv.Undecided {
-				pause := basket.Pause(heldUp, c.w.rand.Uint64())
-				c.w.after(pause, func() { try(heldUp + pause) })
-			} else if c.underWay--; outcome == kv.Done {
-				done(op.result())
-			} else {
-				done(nil, client.ErrNotApplied)
-			}
-		})
-	}
-	try(0)
-}
-
-// starves has a crowd and some victims send their commands again and again, with a new number for each #. It
-// returns the first error that a victim gets in so many trials.
-func starves(t *testing.T, trials int, syncTime time.Duration, crowd, victims []string) (failure error) {
-	p := calm(3, 3)
-	p.syncTime = syncTime
-	for trial := 0; trial < trials && failure == nil; trial++ {
-		retell(t, trial, p, func(s *story) {
-			s.settle()
-			s.require(s.exchange("POOL.SET {p} 1000000").outcome == kv.Done, "the story needs a pool")
-			c, sent, open := &caller{w: s.world}, 0, true
-			var repeat func(line string, victim bool)
-			repeat = func(line string, victim bool) {
-				sent++
-				c.doLikeAGateway(strings.ReplaceAll(line, "#", fmt.Sprint(sent)), func(_ any, err error) {
-					s.require(err == nil || err == client.ErrNotApplied || err == client.ErrUnknown, "%s gives %v", line, err)
-					if err != nil && victim {
-						failure = cmp.Or(failure, fmt.Errorf("in trial %d, %.50s gives: %w", trial, line, err))
-					}
-					if open {
-						repeat(line, victim)
-					}
-				})
-			}
-			for i, line := range slices.Concat(crowd, victims) {
-				repeat(line, i >= len(crowd))
-			}
-			s.within(4*time.Second, func() bool { return failure != nil })
-			open = false
-			s.await("all are answered", func() bool { return c.underWay == 0 })
-		})
-	}
-	return failure
-}
-
-var takers = slices.Repeat([]string{"CAS.DO r# TAKE {p} {p}# 1"}, 24)
-
-func TestKnownR25ABasketThatGuardsABusyPoolStarves(t *testing.T) {
-	t.Parallel()
-	victims := slices.Repeat([]string{"CAS.DO r# IFEQ {p} 1000000 TAKE {p} {p}# 1"}, 2)
-	knownbug.Expect(t, "R25", starves(t, 10, 5*ms, append([]string{"POOL.GET {p}", "POOL.SET {p} 1000000"}, takers...), victims))
-}
-
-func TestKnownR26AReadOfABusyPoolStarvesAmongOthers(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "R26", starves(t, 10, 5*ms, takers, slices.Repeat([]string{"POOL.GET {p}"}, 8)))
-}
-
-func TestKnownR42AReadOfManyBusySlotsStarves(t *testing.T) {
-	t.Parallel()
-	read, writes := "MGET", []string(nil)
-	for i := range 30 {
-		read += fmt.Sprint(" a", i)
-		writes = append(writes, fmt.Sprintf("MSET a%d x b%[1]d x", i))
-	}
-	knownbug.Expect(t, "R42", starves(t, 100, 15*ms, writes, []string{read}))
-}
 
 func TestKnownR24ALargeDeleteAcrossSlotsNeverSucceeds(t *testing.T) {
 	t.Parallel()

@@ -217,8 +217,8 @@ func (w *world) unmarked() bool {
 
 // stampede sends overlapping baskets at fresh seats, all at once. One coordinator among them dies. Those that
 // are refused must each name a seat that somebody has, so there is a winner. In some stampedes each basket takes
-// one seat and only guards its others, which invites write skew.
-func (m *market) stampede() {
+// one seat and only guards its others, which invites write skew. It returns how long it took until all were answered.
+func (m *market) stampede() time.Duration {
 	w, round, skews := m.w, m.Unique("rush"), m.w.chance(0.5)
 	var baskets []workload.Command
 	for range 8 {
@@ -241,12 +241,16 @@ func (m *market) stampede() {
 		return noMishap
 	}
 	m.record(doomed, baskets[0], w.patience(), func(*history.Op) {})
-	for _, op := range m.insist(baskets[1:]...) {
+	began := w.now
+	ops := m.insist(baskets[1:]...)
+	took := w.now - began
+	for _, op := range ops {
 		if i := slices.IndexFunc(op.Keys, func(a history.Access) bool { return a.Blamed }); i >= 0 {
 			w.require(m.insist(workload.Read(op.Keys[i].Key))[0].Keys[0].Saw.Present, "refused a free seat: %v", op)
 		}
 	}
 	m.dismiss()
+	return took
 }
 
 // audit needs a cluster that has recovered.
@@ -256,6 +260,7 @@ func (m *market) audit() {
 	}
 	w := m.w
 	m.stampede()
+	m.crush()
 	m.markedSince = nil
 	for start := w.now; !w.unmarked() || w.now-start < m.Hold+time.Second; w.pass(w.lease / 4) {
 		// A handover that the root had put off may come in between.

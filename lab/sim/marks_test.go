@@ -94,9 +94,8 @@ func (s *story) coordinateWith(placing placing, line string, count int) (c *bask
 			}
 			if steps[0].Places() && placing == leftOut {
 				s.say(nil, "%s is not placed", line)
-			} else if u := s.hear(s.utter(kv.Pass{}, steps[0].Args)); u.outcome == kv.Done {
-				_, body, _ := strings.Cut(strings.TrimSuffix(u.reply, "\r\n"), "\r\n")
-				reply = basket.Reply{Body: []byte(body)}
+			} else {
+				reply = s.answer(steps[0])
 			}
 			if steps[0].Places() && placing == unheardOnce {
 				reply, placing = basket.Reply{Fate: basket.Unknown}, uncounted

@@ -2,22 +2,32 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
-// repeatAll sends each command again as soon as it is answered, which must be within a gateway's patience.
+const gatewaysPatience = 1400 * time.Millisecond
+
+// repeatAll sends each command again as soon as it is answered, which must be within a gateway's patience. Each
+// time it has a new number for #. One that starts with ? is sent by a user who may only read.
 func repeatAll(t *testing.T, syncTime time.Duration, lines []string) {
 	p := calm(4, 1)
 	p.syncTime = syncTime
 	onStageWith(t, p, 3, func(s *story, _ []*node) {
-		c, open := &caller{w: s.world}, true
+		s.require(s.exchange("POOL.SET {p} 1000000").outcome == kv.Done, "the story needs a pool")
+		callers := map[bool]*caller{false: {w: s.world}, true: {w: s.world, pass: kv.Pass{Connection: 1, OnlyReads: true}}}
+		sent, open := 0, true
 		var repeat func(line string)
 		repeat = func(line string) {
-			c.do(strings.Fields(line), 1400*time.Millisecond, func(_ any, err error) {
+			sent++
+			words, onlyReads := strings.CutPrefix(strings.ReplaceAll(line, "#", fmt.Sprint(sent)), "?")
+			callers[onlyReads].do(strings.Fields(words), gatewaysPatience, func(_ any, err error) {
 				if s.require(err == nil, "with syncs of %v, %s gives %v", syncTime, line, err); open {
 					repeat(line)
 				}
@@ -28,7 +38,7 @@ func repeatAll(t *testing.T, syncTime time.Duration, lines []string) {
 		}
 		s.pass(4 * time.Second)
 		open = false
-		s.await("all are answered", func() bool { return c.underWay == 0 })
+		s.await("all are answered", func() bool { return callers[false].underWay+callers[true].underWay == 0 })
 	})
 }
 
@@ -68,4 +78,178 @@ func TestAReadOfManyBusySlotsDoesNotWaitForThemOneByOne(t *testing.T) {
 		lines = append(lines, fmt.Sprintf("MSET a%d x b%[1]d x", i))
 	}
 	repeatAll(t, 15*time.Millisecond, lines)
+}
+
+var takers = slices.Repeat([]string{"CAS.DO r# TAKE {p} {p}# 1"}, 24)
+
+func TestABasketThatGuardsABusyPoolDoesNotStarve(t *testing.T) {
+	t.Parallel()
+	guards := slices.Repeat([]string{"CAS.DO r# IFEQ {p} 1000000 TAKE {p} {p}# 1"}, 2)
+	repeatAll(t, 15*ms, slices.Concat(takers, guards, []string{"POOL.GET {p}", "POOL.SET {p} 1000000"}))
+}
+
+func TestNoReadOfABusyPoolStarvesAmongOthers(t *testing.T) {
+	t.Parallel()
+	repeatAll(t, 15*ms, slices.Concat(takers, slices.Repeat([]string{"POOL.GET {p}", "?POOL.GET {p}"}, 8)))
+}
+
+// Half of its keys are absent, while others are deleted all the time.
+func TestAReadOfManyBusySlotsGetsThroughOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	for _, read := range []string{"MGET", "?MGET"} {
+		var writes []string
+		for i := range 30 {
+			read += fmt.Sprintf(" a%d none%[1]d", i)
+			writes = append(writes, fmt.Sprintf("MSET a%d 1 b%[1]d 1", i), fmt.Sprint("INCR a", i))
+		}
+		repeatAll(t, 40*ms, append(writes, read))
+	}
+}
+
+func TestAPlainReadOfKeysThatAreNeverFreeTogetherDoesNotStarve(t *testing.T) {
+	t.Parallel()
+	lines := []string{"MGET"}
+	for i := range 30 {
+		lines[0] += fmt.Sprint(" {a}", i)
+		lines = append(lines, slices.Repeat([]string{fmt.Sprintf("MSET {a}%d x b# x", i)}, 2)...)
+	}
+	repeatAll(t, 15*ms, lines)
+}
+
+func TestOverlappingBasketsDoNotLivelockOnSlowDisksAndLinks(t *testing.T) {
+	t.Parallel()
+	p := calm(3, 3)
+	p.lease, p.latency, p.syncTime, p.ensembles = time.Second, 83*ms, 125*ms, 3
+	tell(t, p, func(s *story) {
+		s.settle()
+		m := s.marketOf(seedsWithoutMarket + 1)
+		for range 1000 {
+			took := m.stampede()
+			s.require(took < 7*time.Second, "no progress: it takes %v until eight requests are answered", took)
+		}
+	})
+}
+
+// The first request has died while it was next at b.
+func TestThePlaceOfADeadCoordinatorLapses(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		_, holder := s.coordinate("MSET a x d x", stepsToDecide)
+		s.coordinate("MSET a y b y", 12)
+		holder(stepsInAll)
+		began, answered := s.now, false
+		(&caller{w: s.world}).do(strings.Fields("MSET b z d z"), gatewaysPatience, func(_ any, err error) { answered = err == nil })
+		s.require(s.within(600*ms, func() bool { return answered }), "the key is not freed")
+		s.require(s.now-began > 100*ms, "the story needs the dead request to have a place")
+	})
+}
+
+// apart moves ensemble 1 to nodes of its own, and returns them.
+func (s *story) apart(cast []*node) []*node {
+	s.move(1, cast[3:]...)
+	s.settle()
+	return cast[3:]
+}
+
+func TestRequestsThatWaitForAnOutageHoldNoSoundKeyUp(t *testing.T) {
+	t.Parallel()
+	onStage(t, 6, 3, func(s *story, cast []*node) {
+		others, c, open := s.apart(cast), &caller{w: s.world}, true
+		s.exchange("POOL.SET {c} 999")
+		s.coordinate("CAS.DO a SET b x TAKE {c} {c}0 1", 5)
+		for _, n := range others {
+			n.crash()
+			defer n.boot()
+		}
+		var repeat func(line string)
+		repeat = func(line string) {
+			c.do(strings.Fields(line), gatewaysPatience, func(_ any, err error) {
+				if s.require(err != nil, "the story needs %s to be stuck", line); open {
+					repeat(line)
+				}
+			})
+		}
+		for _, line := range []string{"MSET b y {c}k y", "MGET b {c}k", "POOL.GET {c}", "MGET a {c}k"} {
+			repeat(line)
+		}
+		s.pass(600 * ms)
+		for i := range 100 {
+			answered := false
+			c.do(strings.Fields(fmt.Sprintf("CAS.DO {b}%d SET {c}k z TAKE {c} {c}n%[1]d 1", i)), gatewaysPatience, func(_ any, err error) { answered = err == nil })
+			s.pass(30 * ms)
+			s.require(answered, "request %d on sound keys is held up", i)
+		}
+		open = false
+		s.await("all are answered", func() bool { return c.underWay == 0 })
+	})
+}
+
+// The vote of one slot takes longer than the cluster would leave the other's marks to a silent coordinator.
+func TestARequestKeepsItsMarksForAsLongAsItsSlowestWriteTakes(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		r, _, _ := basket.ParseAny(wordsOf("MSET b x c x"))
+		c := basket.NewCoordinator(r, [16]byte{15: 1}, time.Minute)
+		open := c.Start()[0]
+		prepares := c.Handle(open, s.answer(open), 0)
+		c.Handle(prepares[0], s.answer(prepares[0]), 0)
+		late := s.answer(prepares[1])
+		for range 15 {
+			s.pass(basket.RenewEvery)
+			for _, step := range c.Renew() {
+				c.Handle(step, s.answer(step), 0)
+			}
+		}
+		decide := c.Handle(prepares[1], late, 0)[0]
+		c.Handle(decide, s.answer(decide), 0)
+		_, fate, known := c.Outcome()
+		s.require(known && fate == basket.Answered, "the cluster has given the request up")
+		s.require(s.within(700*ms, s.unmarked), "marks are left")
+	})
+}
+
+// A write that is ahead of the read makes the key, and deletes it again.
+func TestAReadWithAPlaceNoticesAKeyThatHasComeAndGone(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		key := []byte("b")
+		var stamps []kv.Seq
+		look := func(tx *kv.Txn) {
+			turn := tx.TurnOf(2, 0, 2)
+			turn.NeedStill(key)
+			turn.Stay()
+			stamps = append(stamps, tx.ValueStamp(key))
+		}
+		for _, op := range []opFunc{look, func(tx *kv.Txn) { tx.TurnOf(1, 0, 1).Set(key, key, 0) }, func(tx *kv.Txn) { tx.TurnOf(1, 0, 1).Delete(key) }, look} {
+			done := false
+			cast[0].step(func() {
+				cast[0].takeOn(0, &kv.Request{Op: op, Finish: func(o kv.Outcome, _ quorum.NodeID) { done = o == kv.Done }})
+			})
+			s.await("the step is done", func() bool { return done })
+		}
+		s.require(stamps[0] != stamps[len(stamps)-1], "the key's stamp is the same")
+	})
+}
+
+func (s *story) answer(step basket.Step) basket.Reply {
+	u := s.hear(s.utter(kv.Pass{}, step.Args))
+	if u.outcome != kv.Done {
+		return basket.Reply{Fate: basket.NotApplied}
+	}
+	_, body, _ := strings.Cut(strings.TrimSuffix(u.reply, "\r\n"), "\r\n")
+	return basket.Reply{Body: []byte(body)}
+}
+
+func TestABasketThatSetsAShortTimerCommitsOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	p := calm(3, 3)
+	p.lease, p.syncTime = time.Second, 150*ms
+	tell(t, p, func(s *story) {
+		s.settle()
+		for i := range 20 {
+			c := &caller{w: s.world}
+			c.do(strings.Fields(fmt.Sprintf("CAS.DO r%d SET a sold SET b 1 PX 1", i)), 3*time.Second, func(_ any, err error) { s.require(err == nil, "request %d gives %v", i, err) })
+			s.require(s.within(time.Minute, func() bool { return c.underWay == 0 }), "request %d never ends", i)
+		}
+	})
 }

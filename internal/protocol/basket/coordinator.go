@@ -2,7 +2,6 @@ package basket
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -28,7 +27,10 @@ type Step struct {
 
 	command string
 	part    int
-	// queues is set if it asks for a turn at its keys.
+	// errand is set if it does nothing else, and awaits if its part is not yet known to have marks.
+	errand Errand
+	awaits bool
+	// queues is set if it asks a leader of release 0.3 for a turn at its keys.
 	queues bool
 }
 
@@ -75,13 +77,7 @@ type Coordinator struct {
 	// awaited counts the steps of the round under way, and stopped is set if one of them was not applied.
 	awaited int
 	stopped bool
-	// markedAt is when it sent the oldest prepare whose marks it has.
-	markedAt time.Duration
-	// nextSince is since when it may have been next at the slot that it waits for, or zero if it is not. The key
-	// stays idle until the next one asks, so its pauses start short again.
-	nextSince time.Duration
-	// awaitedSlots counts those that it has got by waiting.
-	awaitedSlots int
+	waiting
 	// doubted is set if a decide may have applied unseen.
 	doubted bool
 	// looks counts the rounds of a request that only reads. It marks nothing if cannotMark is set.
@@ -107,6 +103,7 @@ type part struct {
 	// tried is set if it is in the latest round, and marked if it has marks there.
 	tried, marked bool
 	vote          Vote
+	standing
 }
 
 // NewCoordinator returns one that gives up after the timeout. The seed must be secret, and random.
@@ -169,7 +166,11 @@ func (c *Coordinator) Start() []Step {
 
 // Handle takes in how a step has ended, so long after the start, and returns the steps that follow.
 func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
-	c.now, c.steps = now, nil
+	if c.now, c.steps = now, nil; s.errand == Renew {
+		c.renewed(s, reply.Body)
+		return nil
+	}
+	c.moves = true
 	r := codec.NewReader(reply.Body)
 	fate := func() Fate {
 		if reply.Fate == Answered && r.Finish() != nil {
@@ -188,7 +189,7 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 		if vote := readVote(&r); c.refusing.pending {
 			c.afterReserving(fate(), vote)
 		} else {
-			c.prepared(s.part, s.After > 0, fate(), vote)
+			c.prepared(s.part, fate(), vote)
 		}
 	case reserveToPlace:
 		vote := readVote(&r)
@@ -210,7 +211,11 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 	return c.steps
 }
 
-func (c *Coordinator) end(fate Fate, result Result) { c.known, c.fate, c.result = true, fate, result }
+func (c *Coordinator) end(fate Fate, result Result) {
+	if c.known, c.fate, c.result = true, fate, result; c.awaited == 0 {
+		c.leavePlaces()
+	}
+}
 
 func (r *Ruling) supersedes() bool { return r.Standing == Superseded || r.Standing == Outdated }
 
@@ -246,7 +251,10 @@ func (c *Coordinator) sendPart(s Step) {
 	}
 	words := 0
 	if !s.Tidies {
-		if p.sent = p.clauses; s.command == CheckCommand && !c.refusing.pending && p.verbs == 1<<IfVersion|1<<Set {
+		if p.queued, c.askedAt = c.errand == Stay, about.Age; c.errand != NoErrand {
+			about.With = []uint64{uint64(c.errand), c.rank}
+		}
+		if p.sent = p.clauses; s.command == CheckCommand && c.errand == NoErrand && !c.refusing.pending && p.verbs == 1<<IfVersion|1<<Set {
 			// A SET fails only by a caller's mistake, which the prepare will find.
 			p.sent = slices.DeleteFunc(slices.Clone(p.sent), func(i int) bool { return c.request.Clauses[i].Verb == Set })
 		}
@@ -276,18 +284,25 @@ func (c *Coordinator) neighbours(p *part) (numbers []uint64) {
 
 // open begins an attempt.
 func (c *Coordinator) open() {
+	// In a sale most requests lose. They find that out here, before their marks can hold anybody up.
+	c.newAttempt(0, func(p *part) bool {
+		likely := p.clauses[0] == len(c.request.Clauses)-1 && c.lastTake().ExpectsSuccess()
+		return c.request.Keep > 0 && !c.closes && !likely && !c.refusing.pending
+	})
+}
+
+// newAttempt asks for a ticket, and meanwhile checks some of the parts.
+func (c *Coordinator) newAttempt(after time.Duration, checks func(*part) bool) {
 	id := c.decision.ID[:]
 	binary.LittleEndian.PutUint64(id, binary.LittleEndian.Uint64(id)+1)
 	c.decision.Places, c.decision.Result = nil, Result{}
-	c.sendHome(Step{command: OpenCommand}, &c.decision)
+	c.sendHome(Step{command: OpenCommand, After: after}, &c.decision)
 	c.awaited = 1
-	// In a sale most requests lose. They find that out here, before their marks can hold anybody up.
 	for i := range c.parts {
 		p := &c.parts[i]
-		likely := p.clauses[0] == len(c.request.Clauses)-1 && c.lastTake().ExpectsSuccess()
-		if p.tried = c.request.Keep > 0 && !c.closes && !likely && !c.refusing.pending; p.tried {
+		if p.tried, p.ready = checks(p), true; p.tried {
 			c.awaited++
-			c.sendPart(Step{command: CheckCommand, part: i})
+			c.sendPart(Step{command: CheckCommand, part: i, After: after})
 		}
 	}
 }
@@ -303,38 +318,47 @@ func (c *Coordinator) opened(fate Fate, ruling Ruling) {
 	c.afterReading(fate)
 }
 
-// patientChecks is how often a request checks a busy slot again before it joins in the race for it.
-const patientChecks = 8
-
 func (c *Coordinator) checked(i int, fate Fate, vote Vote) {
-	if c.parts[i].vote = vote; fate != Answered {
-		c.parts[i].vote = Vote{}
+	if fate != Answered {
+		vote = Vote{}
 	}
+	c.hear(&c.parts[i], vote)
 	c.afterReading(fate)
 }
 
 func (c *Coordinator) afterReading(fate Fate) {
-	if !c.endsRound(fate == Answered) || c.known {
+	if !c.endsRound(fate == Answered) {
 		return
 	}
-	busy := slices.IndexFunc(c.parts, func(p part) bool { return p.tried && p.vote.Busy })
 	switch refusal := c.refusal(); {
+	case c.known:
+		c.leavePlaces()
 	case c.stopped:
 		c.giveUp()
 	case !refusal.Applied():
+		c.leavePlaces()
 		c.refuse(refusal, false)
-	case c.refusing.reserved && busy >= 0:
+	case c.refusing.reserved && c.parts[c.refusing.part].vote.Busy:
+		c.setBack()
 		c.checkAgain(c.pause())
 	case c.refusing.reserved:
 		c.startOver()
 	case c.refusing.pending:
 		c.reserve(0)
-	case busy >= 0 && c.looks < patientChecks:
-		c.awaited, c.looks = 1, c.looks+1
-		c.sendPart(Step{command: CheckCommand, part: busy, After: c.pause()})
+	case c.isHeldUp():
+		c.waitToPrepare()
 	default:
 		c.prepare(0, len(c.parts), 0)
 	}
+}
+
+func (c *Coordinator) isHeldUp() bool {
+	for i := range c.parts {
+		if c.parts[i].isHeldUp() {
+			return true
+		}
+	}
+	return false
 }
 
 // prepare starts a round with those of some parts that have no marks.
@@ -342,9 +366,6 @@ func (c *Coordinator) prepare(from, to int, after time.Duration) {
 	if c.now+after >= c.timeout {
 		c.giveUp()
 		return
-	}
-	if !slices.ContainsFunc(c.parts, func(p part) bool { return p.marked }) {
-		c.markedAt = c.now + after
 	}
 	for i := range c.parts {
 		p := &c.parts[i]
@@ -357,32 +378,17 @@ func (c *Coordinator) prepare(from, to int, after time.Duration) {
 	}
 }
 
-// longestWaitWithMarks is well below the time after which the cluster would abort the attempt.
-const longestWaitWithMarks = 150 * time.Millisecond
-
-func (c *Coordinator) prepared(i int, queued bool, fate Fate, vote Vote) {
-	p := &c.parts[i]
-	if p.vote = vote; fate != Answered {
-		p.vote = Vote{Busy: true}
+func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
+	if fate != Answered {
+		vote = Vote{Busy: true}
 	}
-	p.marked = !p.vote.Busy && p.vote.Applied()
-	if fate == Unknown {
+	c.parts[i].marked, c.parts[i].unanswered = !vote.Busy && vote.Applied(), fate != Answered
+	if c.hear(&c.parts[i], vote); fate == Unknown {
 		c.release(i, false)
-	}
-	switch {
-	case !queued:
-		c.nextSince = c.now
-	case p.marked:
-		c.nextSince, c.awaitedSlots = 0, c.awaitedSlots+1
-	case p.vote.Next:
-		c.nextSince = cmp.Or(c.nextSince, c.now)
-	default:
-		c.nextSince = 0
 	}
 	if !c.endsRound(fate != NotApplied) {
 		return
 	}
-	busy := slices.IndexFunc(c.parts, func(p part) bool { return p.tried && !p.marked })
 	switch refusal := c.refusal(); {
 	case !refusal.Applied():
 		c.releaseAll()
@@ -391,29 +397,14 @@ func (c *Coordinator) prepared(i int, queued bool, fate Fate, vote Vote) {
 		c.endCramped()
 	case c.stopped:
 		c.giveUp()
-	case busy >= 0:
-		// It waits for a slot only while it has no marks in later ones. So no two requests wait for each other.
-		// An older request that has the turn there may be waiting for these marks.
-		if c.letGo(busy, c.insists()); c.nextSince == 0 && queued || c.now-c.markedAt > longestWaitWithMarks {
-			c.letGo(0, c.insists() || c.nextSince != 0)
-		}
-		c.prepare(busy, busy+1, c.pause())
+	case c.isHeldUp():
+		c.spoiled++
+		c.waitToPrepare()
 	case slices.ContainsFunc(c.parts, func(p part) bool { return !p.marked }):
 		c.prepare(0, len(c.parts), 0)
 	default:
 		c.place()
 	}
-}
-
-// Pause returns how long to wait before trying again, for a request that marks have held up for so long. Without
-// the random number, a crowd that came together would keep asking together, and leave the key idle in between.
-func Pause(waited time.Duration, random uint64) time.Duration {
-	usual := min(max(waited/3, 400*time.Microsecond), 30*time.Millisecond)
-	return usual/2 + time.Duration(random%uint64(usual))
-}
-
-func (c *Coordinator) pause() time.Duration {
-	return Pause(c.now-c.nextSince, c.decision.Request()*(c.numbered+1))
 }
 
 // refusal returns that of the first clause that is known to fail.
@@ -454,17 +445,14 @@ func (c *Coordinator) release(i int, queues bool) {
 	c.sendPart(Step{command: ReleaseCommand, part: i, Writes: true, Tidies: true, queues: queues})
 }
 
-// insists reports whether the request wants a turn in all its slots at once. That leaves keys idle, but waiting for
-// many busy slots one after another would take too long.
-func (c *Coordinator) insists() bool { return c.awaitedSlots >= 2 }
-
 // releaseAll may be called only for parts that no commit lists, or ever will.
 func (c *Coordinator) releaseAll() {
 	c.letGo(0, false)
+	c.leavePlaces()
 	c.dropRefusal()
 }
 
-// letGo releases such parts from one on, for a request that may want to keep its place at the keys.
+// letGo releases such parts from one on, for a request that may want a turn at their keys.
 func (c *Coordinator) letGo(first int, queues bool) {
 	for i := first; i < len(c.parts); i++ {
 		if c.parts[i].marked {
@@ -519,9 +507,9 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 	c.doubted = c.doubted || fate == Unknown
 	// A commit that went unseen may have been applied and forgotten since. Then only its saved reply tells.
 	mayBeForgotten := c.doubted && c.now >= c.decision.Keep/2
-	switch {
-	case fate == Unknown && c.now+c.pause() < c.timeout:
-		c.sendHome(Step{command: DecideCommand, Writes: true, Decides: true, After: c.pause()}, &c.decision)
+	switch pause := Pause(c.now, c.decision.Request()); {
+	case fate == Unknown && c.now+pause < c.timeout:
+		c.sendHome(Step{command: DecideCommand, Writes: true, Decides: true, After: pause}, &c.decision)
 	case fate != Answered && c.doubted, fate == Answered && ruling.Standing == Lost:
 		c.end(Unknown, Result{})
 	case fate != Answered:
@@ -545,40 +533,5 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 	}
 	if c.fate == Unknown && c.OnlyReads() {
 		c.fate = NotApplied
-	}
-}
-
-// OnlyReads reports whether the request can do without any step that writes.
-func (c *Coordinator) OnlyReads() bool { return c.request.Clauses[0].Verb >= Read }
-
-// patientLooks is how many rounds a read has before it guards its keys.
-const patientLooks = 3
-
-// look reads all the slots. If two rounds in a row find the same stamps, the keys were like that at the instant between them.
-func (c *Coordinator) look(after time.Duration) {
-	c.awaited, c.stopped, c.changed = len(c.parts), false, c.looks == 0
-	c.looks++
-	for i := range c.parts {
-		c.sendPart(Step{command: LookCommand, part: i, After: after})
-	}
-}
-
-func (c *Coordinator) looked(i int, fate Fate, vote Vote) {
-	p := &c.parts[i]
-	c.changed = c.changed || vote.Busy || !bytes.Equal(vote.Stamps, p.vote.Stamps)
-	switch p.vote = vote; {
-	case !c.endsRound(fate == Answered):
-	case c.Needs() > c.request.Room:
-		c.endCramped()
-	case !c.stopped && !c.changed:
-		c.end(Answered, c.gather())
-	case c.stopped || c.now+c.pause() >= c.timeout:
-		c.end(NotApplied, Result{})
-	case c.looks < patientLooks || c.cannotMark && c.looks%patientLooks != 0:
-		c.look(0)
-	case c.cannotMark:
-		c.look(c.pause())
-	default:
-		c.open()
 	}
 }

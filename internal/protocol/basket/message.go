@@ -79,14 +79,13 @@ type Part struct {
 	Room int
 	// Insists is set in a look that has too often found its keys changed.
 	Insists bool
-	// With is set once it is committed, and has the Numbers of all in its ensemble that may still have to be applied.
+	// With, once it is committed, has the Numbers of all in its ensemble that may still have to be applied. Until then it has the Errand.
 	With []uint64
-	// Age is how long ago its request began. Turn is for how long that wants to be next at a key which it finds busy, or
-	// at the keys which it releases.
+	// Age is how long ago its request began. Turn stands in for Stay if the coordinator or the leader is of release 0.3. It is for how
+	// long the request wants to be next at a key which it finds busy, or at the keys which it releases.
 	Age, Turn time.Duration
 }
 
-// longestTurn bounds the time for which a free key is kept for a coordinator that may have gone.
 const longestTurn = 300 * time.Millisecond
 
 // Name is the id under which the part is stored.
@@ -197,7 +196,7 @@ func ReadResult(r *codec.Reader) Result {
 
 // Vote is a slot's answer to its clauses. It has marked their keys only if it is not Busy, and they are Applied.
 type Vote struct {
-	// Busy means that another request is in the way. Next means that no older one is waiting there.
+	// Busy means that another request is in the way. Next means that none is waiting ahead of it.
 	Busy, Next bool
 	Result
 	// Stamps differs between two looks if any of the keys was written between them.

@@ -2,6 +2,7 @@ package ensemble
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/compat"
@@ -18,6 +19,8 @@ type Budgets struct {
 	shares [room.Purposes]room.Shares
 	// fills has the last word of each neighbour whose Fill is not zero.
 	fills map[quorum.NodeID]filling
+	// queued is kv.Queue.Bytes.
+	queued atomic.Int64
 }
 
 type filling struct {

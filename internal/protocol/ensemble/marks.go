@@ -12,7 +12,7 @@ import (
 // holds nothing that the next leader cannot find out from those.
 type marks struct {
 	lead  *leadership
-	lulls kv.Lulls
+	queue kv.Queue
 	waitingRoom
 
 	parts, commits unsettled
@@ -28,8 +28,10 @@ type marks struct {
 
 const (
 	// A coordinator has leastPatience, or a lease if that is longer, from when its part or its commit is committed.
+	// It begins again whenever the coordinator is heard from, for as long as the attempt could still commit.
 	leastPatience = 350 * time.Millisecond
-	reviewEvery   = 50 * time.Millisecond
+	mostRenewals  = 100
+	reviewEvery   = kv.ReviewEvery
 	// searchedPerTick and overduePerReview bound the work of one tick.
 	searchedPerTick, overduePerReview = 32 << 10, 1024
 )
@@ -39,19 +41,25 @@ func inheritMarks(l *leadership) *marks {
 	if l.peer.Keys.Records().Marked == 0 {
 		return nil
 	}
-	return &marks{lead: l, searching: true, inherited: l.peer.Mark.Seq}
+	m := newMarks(l)
+	m.searching, m.inherited = true, l.peer.Mark.Seq
+	return m
 }
 
-func (m *marks) lullsOrNil() *kv.Lulls {
+func newMarks(l *leadership) *marks {
+	return &marks{lead: l, queue: kv.Queue{Bytes: &l.peer.env.Budgets.queued}}
+}
+
+func (m *marks) queueOrNil() *kv.Queue {
 	if m == nil {
 		return nil
 	}
-	return &m.lulls
+	return &m.queue
 }
 
 func (l *leadership) needMarks() *marks {
 	if l.marks == nil {
-		l.marks = &marks{lead: l}
+		l.marks = newMarks(l)
 	}
 	return l.marks
 }
@@ -100,12 +108,15 @@ func (m *marks) tick() mono.Time {
 		if len(m.overdue) > 0 {
 			p.env.Notify(p.id, Overdue)
 		}
+		m.queue.SyncTime = p.env.SyncTime(p.env.Self)
+		m.queue.Review(now, patienceWithMarks(p.env), l.committed, &p.Keys, m.parts.stuck(p))
 	}
-	m.resumeAll()
+	m.wakeAll()
+	m.resume()
 	switch {
 	case m.searching || !m.isEmpty():
 		return now
-	case len(m.parts.entries)+len(m.commits.entries) == 0 && p.Keys.Records().Marked == 0 && m.lulls.AreOver(p.times(p.env.Instant).Elapsed):
+	case len(m.parts.entries)+len(m.commits.entries) == 0 && p.Keys.Records().Marked == 0 && m.queue.IsOver():
 		l.marks = nil
 		return mono.Never
 	}
@@ -160,8 +171,8 @@ type unsettledEntry struct {
 	// seq made it. GoneBy, unless zero, is a seq by which it was no longer there.
 	seq, goneBy kv.Seq
 	// due is when it is next overdue, or zero until it is known to be committed.
-	due   mono.Time
-	asked int
+	due             mono.Time
+	asked, renewals int
 }
 
 func (e *unsettledEntry) look(p *Peer) (stored kv.Entry, gone bool) {
@@ -185,6 +196,20 @@ func (u *unsettled) prune(l *leadership) {
 	}
 }
 
+func patienceWithMarks(env *Env) time.Duration { return max(leastPatience, env.Leases.Period()) }
+
+// stuck returns the entries that have been overdue, and are still there.
+func (u *unsettled) stuck(p *Peer) (entries []kv.Entry) {
+	for i := range u.entries {
+		if e := &u.entries[i]; e.asked > 0 {
+			if stored, gone := e.look(p); !gone {
+				entries = append(entries, stored)
+			}
+		}
+	}
+	return entries
+}
+
 // review goes through the whole list, and appends the entries that are overdue.
 func (u *unsettled) review(l *leadership, overdue []kv.Entry) []kv.Entry {
 	env, kept := l.peer.env, u.entries[:0]
@@ -194,7 +219,9 @@ func (u *unsettled) review(l *leadership, overdue []kv.Entry) []kv.Entry {
 			continue
 		case gone || e.seq > l.committed:
 		case e.due == 0:
-			e.due = env.Now.Add(max(leastPatience, env.Leases.Period()))
+			e.due = env.Now.Add(patienceWithMarks(env))
+		case e.asked == 0 && e.renewals < mostRenewals && l.marks.queue.IsRenewed(e.name):
+			e.due, e.renewals = env.Now.Add(patienceWithMarks(env)), e.renewals+1
 		case env.Now >= e.due && len(overdue) < overduePerReview:
 			overdue = append(overdue, stored)
 			e.due, e.asked = env.Now.Add(reviewEvery<<min(e.asked+1, 3)), e.asked+1

@@ -77,11 +77,14 @@ func (p *Peer) Read(at Instant, tx *kv.Txn, op kv.Op) bool {
 	}
 	tx.Begin(basis)
 	op.Run(tx)
-	if !tx.Valid() || len(tx.Changes()) > 0 || tx.Depends() > p.lead.committed {
+	if !tx.Valid() || tx.Queues() || len(tx.Changes()) > 0 || tx.Depends() > p.lead.committed {
 		return false
 	}
 	if tx.ReadsEverything() && p.lead.marks.hidesBy(p.Mark.Seq) {
 		return false
+	}
+	if m := p.lead.marks; m != nil && !m.holdsBack(&tx.Pass) {
+		m.queue.Note(tx)
 	}
 	p.lead.lastArrival = now
 	p.reads++
@@ -133,7 +136,7 @@ func (l *leadership) basis(at Instant) kv.Basis {
 	p := l.peer
 	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Deletes: &l.expiry.deletes, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
 		Next: p.Mark.Seq + 1, Now: p.times(at), Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon,
-		Generation: p.View.Generation, Lulls: l.marks.lullsOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize,
+		Generation: p.View.Generation, Queue: l.marks.queueOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize,
 		Audience: l.audience()}
 }
 
@@ -159,6 +162,7 @@ func (q *queue) start(w waiter) bool {
 		return true
 	}
 	tx := &env.txn
+	tx.Pass = w.Pass
 	tx.Begin(l.basis(env.Instant))
 	tx.Pass.Standing = budgeting{l, &w.Pass}.standing()
 	w.Op.Run(tx)

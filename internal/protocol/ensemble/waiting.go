@@ -43,12 +43,15 @@ func (m *marks) joinLine(w *waiter) bool {
 	return true
 }
 
-// marksBlock reports whether the run of a request must be thrown away because of marks.
+// marksBlock reports whether the run of a request must be thrown away because of marks. The request takes, keeps or leaves its place in the queue.
 func (l *leadership) marksBlock(w *waiter, tx *kv.Txn) bool {
-	if l.marks == nil && !tx.Blocked() {
+	if l.marks == nil && !tx.Queues() {
 		return false
 	}
 	m := l.needMarks()
+	if m.queue.Note(tx) {
+		m.wakeAll()
+	}
 	if !w.inLine {
 		w.cameAt = m.lead.peer.Mark.Seq
 	}
@@ -68,11 +71,7 @@ func (m *marks) hold(w waiter, obstacle []byte) bool {
 		ln.waiters[0].inLine = true
 		m.lines, m.byConnection[w.Pass.Connection] = append(m.lines, ln), ln
 	default:
-		p := m.lead.peer
-		if w.StartBy != 0 { // A read has none, and can pass a mark until that is committed.
-			m.lulls.AskBetweenTurns(obstacle, p.times(p.env.Instant).Elapsed)
-		}
-		p.finish(w, kv.Undecided, 0)
+		m.lead.peer.finish(w, kv.Undecided, 0)
 	}
 	return !w.inLine
 }
@@ -91,11 +90,10 @@ func (r *waitingRoom) noteChanges(changes []kv.Entry) {
 	}
 }
 
-func (m *marks) resumeAll() {
-	for _, ln := range m.lines {
-		ln.woken, m.woken = true, true
+func (r *waitingRoom) wakeAll() {
+	for _, ln := range r.lines {
+		ln.woken, r.woken = true, true
 	}
-	m.resume()
 }
 
 // resume starts the requests that may no longer have to wait.
@@ -111,6 +109,7 @@ func (m *marks) resume() {
 			w := ln.waiters[0]
 			connection := w.Pass.Connection
 			if p.env.Now >= w.deadline() {
+				m.queue.Leave(&w.Pass)
 				p.finish(w, kv.Undecided, 0)
 			} else if !p.start(w) {
 				break

@@ -21,7 +21,7 @@ func (tx *Txn) GetValue(key []byte) (e Entry, present bool) {
 func (tx *Txn) ValueStamp(key []byte) Seq {
 	e, present := tx.GetValue(key)
 	if !present {
-		return tx.Stamp(key)
+		return tx.stamp(key, tx.basis.Queue.lineAt(key))
 	}
 	if e.Kind == Pooled {
 		stored, _ := tx.load(key)

@@ -54,7 +54,7 @@ func (d *draftStart) Run(tx *Txn) {
 	d.basis = Basis{Epoch: tx.basis.Epoch, Next: tx.basis.Next, Now: tx.basis.Now, Horizon: tx.basis.Horizon, CommittedHorizon: tx.basis.CommittedHorizon}
 	d.noRecords = !tx.mayMeetRecords()
 	d.deletesAt = tx.basis.Deletes.begin()
-	d.led = true
+	d.led, tx.errand = true, peeks
 }
 
 func (d *Draft) fetch(key []byte) (Entry, bool) {
@@ -90,7 +90,7 @@ func (d *draftFetch) Run(tx *Txn) {
 		*wanted = e
 	}
 	d.sawLater = d.sawLater || (*Draft)(d).changedSinceStart(&tx.basis, wanted.Key)
-	d.led = true
+	d.led, tx.errand = true, peeks
 }
 
 // changedSinceStart reports whether a key may have been written, or have ended, since the draft read its clock.
@@ -118,13 +118,13 @@ func (d *Draft) Size() (keys, bytes int) {
 // If not, tx is left as it was begun.
 func (d *Draft) ApplyTo(tx *Txn) bool {
 	if !d.holdsIn(tx) {
-		if tx.Begin(tx.basis); d.lull != noLull {
-			tx.basis.Lulls.ask(d.obstacle, tx.basis.Now.Elapsed, d.lull) // Otherwise the next draft would be blocked too.
-		}
+		tx.Begin(tx.basis)
+		tx.errand, tx.needs = runsAgain, d.needs // Otherwise the next draft would be blocked too.
 		return false
 	}
 	if d.blocked {
-		tx.block(d.obstacle, d.lull)
+		tx.block(d.obstacle, writing)
+		tx.needs = append(tx.needs, d.needs...)
 	}
 	if tx.depends, tx.urgency = max(tx.depends, d.depends), d.urgency; d.advances {
 		tx.advance()
@@ -133,6 +133,7 @@ func (d *Draft) ApplyTo(tx *Txn) bool {
 		if !change.Deletes() {
 			change.Version = tx.basis.Next
 		}
+		tx.mayChange(change.Key)
 		tx.change(change)
 	}
 	return true

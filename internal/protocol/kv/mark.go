@@ -41,14 +41,6 @@ func (m mark) entry(version Seq) Entry {
 
 func (m mark) isWritten() bool { return len(m.writer) > 0 }
 
-// lull returns the one to ask for, for a request that needs the mark gone.
-func (m mark) lull() lullLength {
-	if m.isWritten() {
-		return noLull
-	}
-	return longLull
-}
-
 // Parts is a transaction's view of the parts of undecided requests. A part is the marks that one request has put on
 // keys of one slot, and a hidden entry that lists them.
 type Parts struct{ *Txn }
@@ -62,30 +54,24 @@ var (
 const usualKeys = 6
 
 // timeToCommit is how many microseconds a request has even if it sets a shorter timer. Each attempt starts that
-// afresh, so one that is shorter than two commits would otherwise fail every time.
+// afresh, so one that is shorter than two commits would otherwise fail every time. It has twice its age besides,
+// so each attempt has longer than the last took.
 const timeToCommit = 100_000
 
 // Mark turns the changes since a savepoint into a part. Each of the keys that has been changed gets the change as its
 // intent, and each other one gets a guard. The note is for whoever must find out the request's fate. Mark sorts the keys.
-// It returns for how many microseconds the request may take effect, or zero if no timer limits that.
-func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte) (lasts int64) {
-	slices.SortFunc(keys, bytes.Compare)
-	keys = slices.CompactFunc(keys, bytes.Equal)
-	marks := slices.Grow(make([]mark, 0, usualKeys), len(keys))[:len(keys)]
-	for i, key := range keys {
-		// A pool's sums follow from its claims' marks.
-		if at := ps.find(key); at >= 0 && !ps.changes[at].isPool() {
-			marks[i] = mark{writer: id, intent: ps.changes[at]}
-		}
-	}
-	ps.RollBack(since)
-
+// Given the request's age, it returns for how long that may take effect, or zero if no timer limits it. Both are in microseconds.
+func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte, age int64) (lasts int64) {
+	marks := ps.plan(make([]mark, 0, usualKeys), since, id, keys)
 	name := hiddenName(partForm, id)
 	if _, exists := ps.load(name); exists {
 		ps.refuse(errPartExists)
 	}
-	for i, key := range keys {
-		if ps.join(&marks[i], key); marks[i].isWritten() {
+	if ps.blocked {
+		return 0
+	}
+	for i := range marks {
+		if marks[i].isWritten() {
 			ps.noteClosing(&marks[i].base, &marks[i].intent)
 		}
 		if !ps.SpendOnRecord(len(marks[i].base.Value) + len(marks[i].intent.Value)) {
@@ -93,7 +79,6 @@ func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte) (lasts int
 			return 0
 		}
 	}
-	Pools(ps).countMarks(marks)
 	limit := func(timer Timer, least int64) {
 		if left := max(timer.left(ps.basis.Now), least); timer != 0 {
 			lasts = min(cmp.Or(lasts, left), left)
@@ -102,10 +87,11 @@ func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte) (lasts int
 	for i := range marks {
 		limit(marks[i].base.Expiry, 1)
 		limit(Pools(ps).reliedOn(marks[i]), 1)
-		limit(marks[i].intent.Expiry, timeToCommit)
+		limit(marks[i].intent.Expiry, timeToCommit+2*age)
 	}
 	value := codec.AppendBytes(append(make([]byte, 0, 4+len(note)+len(keys)*(2+len(keys[0]))), byte(partForm)), note)
-	for i, key := range keys {
+	for i := range marks {
+		key := marks[i].base.Key
 		if at := ps.find(key); at >= 0 {
 			marks[i].base = ps.changes[at] // It is the pool of one of the claims.
 		}
@@ -116,39 +102,52 @@ func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte) (lasts int
 	return lasts
 }
 
+// TryMark blocks the transaction if Mark would. Its changes must then be dropped.
+func (ps Parts) TryMark(since Savepoint, id []byte, keys [][]byte) {
+	ps.plan(make([]mark, 0, usualKeys), since, id, keys)
+}
+
+// plan rolls the changes back, and returns the marks that stand for them. It has counted those in their pools.
+func (ps Parts) plan(room []mark, since Savepoint, id []byte, keys [][]byte) []mark {
+	slices.SortFunc(keys, bytes.Compare)
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	marks := slices.Grow(room, len(keys))[:len(keys)]
+	for i, key := range keys {
+		// A pool's sums follow from its claims' marks.
+		if at := ps.find(key); at >= 0 && !ps.changes[at].isPool() {
+			marks[i] = mark{writer: id, intent: ps.changes[at]}
+		}
+	}
+	ps.RollBack(since)
+	for i, key := range keys {
+		ps.join(&marks[i], key)
+	}
+	Pools(ps).countMarks(marks)
+	return marks
+}
+
 // join completes a new mark with what its key holds, or blocks the transaction.
 func (ps Parts) join(m *mark, key []byte) {
+	shuns := writing
+	if m.isWritten() {
+		shuns = marking
+	}
 	m.base, _ = ps.load(key)
 	if m.base.Key = key; m.base.isMark() {
 		others := readMark(m.base)
 		if m.base, m.guards = others.base, others.guards; others.isWritten() || m.isWritten() {
-			ps.block(key, others.lull())
+			ps.block(key, shuns)
 		}
 	}
 	if m.base.isPool() {
 		// Settling a claim must be able to change its pool, so only the claim's own part may have marked that.
 		var p pool
 		if p.read(ps.Txn, m.base); p.isUndecided() {
-			ps.block(key, longLull)
-		} else if m.guards == 0 {
-			ps.basis.Lulls.served(key, ps.basis.Now.Elapsed)
-		}
-	}
-	giveWay := func(key []byte) {
-		if ps.basis.Lulls.closes(key, ps.basis.Now.Elapsed) {
-			ps.block(key, noLull)
+			ps.block(key, taking)
 		}
 	}
 	if !m.isWritten() {
-		// A pool's lull may be the very one that its first guard has asked for.
-		if m.guards++; m.guards > 1 || !m.base.isPool() {
-			giveWay(key)
-		}
-	}
-	for _, c := range [...]claim{readClaim(m.base), readClaim(m.intent)} {
-		if c.amount != 0 {
-			giveWay(c.pool)
-		}
+		m.guards++
 	}
 }
 

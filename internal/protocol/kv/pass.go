@@ -6,12 +6,16 @@ import "github.com/brightgate/tutti/internal/protocol/room"
 // restore or a loss. The zero Pass is that of a client that has given no name, as no stock client does.
 type Pass struct {
 	// Named is set if the client has given the cluster's name. Generation is then the latest that the name covers.
-	Named      bool
 	Generation uint32
+	Named      bool
 	// Early lets an operator in while an ensemble is closed, to put back what is missing.
 	Early bool
 	// Waits lets a request wait for marks, with all that follows it on its Connection. Otherwise it ends as Undecided.
 	Waits bool
+	// OnlyReads is set if the client may not write.
+	OnlyReads bool
+	// Place, unless zero, is the same each time that a request comes again after it was Undecided.
+	Place uint32
 	// Connection and Client tell senders apart. Several may share a Client.
 	Connection, Client uint32
 	// Standing is that of the Client, which the leader fills in before it lets an op write.

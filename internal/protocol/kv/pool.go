@@ -33,9 +33,7 @@ func (ps Pools) Sums(key []byte) (Sums, bool) {
 		return Sums{}, false
 	}
 	if p.isUndecided() {
-		ps.block(key, longLull)
-	} else {
-		ps.basis.Lulls.served(key, ps.basis.Now.Elapsed)
+		ps.block(key, anyMark)
 	}
 	return Sums{p.capacity, p.held.sum, p.sold}, p.stored
 }
@@ -43,14 +41,13 @@ func (ps Pools) Sums(key []byte) (Sums, bool) {
 // SetCapacity makes or changes a pool, which then lasts until it is deleted.
 func (ps Pools) SetCapacity(key []byte, capacity int64) {
 	var p pool
-	if !p.open(ps.Txn, key) {
+	if !p.open(ps.Txn, key) || !ps.mayChange(key) {
 		return
 	}
 	if p.isUndecided() {
-		ps.block(key, longLull)
+		ps.block(key, anyMark)
 		return
 	}
-	ps.basis.Lulls.served(key, ps.basis.Now.Elapsed)
 	p.capacity, p.lasting, p.version = capacity, true, ps.Version()
 	p.save()
 }
@@ -80,12 +77,12 @@ func (ps Pools) Take(poolKey, key []byte, amount, capacity int64, timer Timer) (
 	}
 	if p.expect(capacity); amount > p.left() {
 		if amount <= p.left()+p.mayReturn() {
-			ps.block(poolKey, shortLull)
+			ps.block(poolKey, anyMark)
 		}
 		return 0, false
 	}
-	if guarded, found := ps.record(key); found {
-		ps.block(key, readMark(guarded).lull())
+	if _, found := ps.record(key); found {
+		ps.block(key, marking)
 	}
 	value := append(make([]byte, 0, 24+len(poolKey)), byte(claimForm))
 	value = append(codec.AppendInt(codec.AppendInt(appendDecimal(value, amount), amount), p.capacity), poolKey...)
@@ -117,7 +114,7 @@ func (p *pool) expect(capacity int64) {
 		p.capacity = capacity
 	case capacity == p.capacity:
 	case p.mayBeAbsent():
-		p.tx.block(p.key, shortLull)
+		p.tx.block(p.key, anyMark)
 	case capacity != NoCapacity:
 		p.tx.refuse(errOtherCapacity)
 	}
@@ -262,7 +259,7 @@ func (p *pool) open(tx *Txn, key []byte) bool {
 	case e.isPool():
 		p.read(tx, e)
 	case e.isMark():
-		tx.block(key, min(readMark(e).lull(), shortLull))
+		tx.block(key, marking)
 	default:
 		tx.refuse(errNotPool)
 	}

@@ -32,48 +32,22 @@ func (tx *Txn) TakeRefusal() (why error) {
 	return why
 }
 
-// block notes that the run's result hangs on an undecided request, which has marked a key. Guards and takes do not exclude
-// each other, so they might never all be gone. If those are in the way, the key takes no more for the length of the lull.
-func (tx *Txn) block(key []byte, lull lullLength) {
-	if tx.blocked {
-		return
-	}
-	tx.blocked, tx.obstacle, tx.lull = true, key, lull
-	if lull != noLull && len(tx.basis.Replaced) == 0 {
-		tx.basis.Lulls.ask(key, tx.basis.Now.Elapsed, lull)
-	}
-}
-
-// Blocked reports whether the run has met an undecided request. Its result and its changes must then be thrown away.
-func (tx *Txn) Blocked() bool { return tx.blocked }
-
-// Obstacle returns the key that must change before a Blocked run can get further, or nil if it is not known.
-func (tx *Txn) Obstacle() []byte { return tx.obstacle }
-
-// Unblock discards a Blocked run, for an op whose result is then that it was blocked.
-func (tx *Txn) Unblock() {
-	tx.Discard()
-	tx.blocked, tx.refusal = false, nil
-}
-
 // show is Get or GetValue for an entry that is not Plain.
 func (tx *Txn) show(e Entry, withVersion bool) (Entry, bool) {
 	if e.isMark() {
 		m := readMark(e)
 		if e = m.base; m.isWritten() {
-			tx.block(e.Key, noLull)
+			tx.block(e.Key, writing)
 		} else if e.Expiry != 0 && tx.ended(e) {
-			tx.block(e.Key, noLull) // Its guards may yet commit, and until then it must not be seen to end.
+			tx.block(e.Key, marking) // Its guards may yet commit, and until then it must not be seen to end.
 		}
 	}
 	if e.isPool() {
 		var p pool
 		if p.read(tx, e); p.mayBeAbsent() {
-			tx.block(e.Key, shortLull)
+			tx.block(e.Key, anyMark)
 		} else if withVersion && p.taking > 0 {
-			tx.block(e.Key, longLull) // A take that has committed has changed the pool's version.
-		} else if withVersion && !p.isUndecided() {
-			tx.basis.Lulls.served(e.Key, tx.basis.Now.Elapsed)
+			tx.block(e.Key, taking) // A take that has committed has changed the pool's version.
 		}
 	}
 	return e.Shown()
@@ -92,30 +66,28 @@ func (tx *Txn) record(key []byte) (Entry, bool) {
 			return tx.load(key)
 		}
 	}
-	tx.basis.Lulls.served(key, tx.basis.Now.Elapsed)
 	return Entry{}, false
 }
 
 // mayMeetRecords is false for nearly every transaction, whose writes then look nothing up.
 func (tx *Txn) mayMeetRecords() bool {
-	return tx.madeRecords || tx.draft != nil || tx.basis.Lulls != nil || tx.basis.Keys.records.entries > 0
+	return tx.madeRecords || tx.draft != nil || tx.basis.Queue != nil || tx.basis.Keys.records.entries > 0
 }
 
 // write is Set and Delete.
 func (tx *Txn) write(e Entry) {
 	old, found := tx.record(e.Key)
 	switch {
-	case tx.basis.Lulls.keepsStill(e.Key, tx.basis.Now.Elapsed):
-		tx.block(e.Key, noLull)
+	case !tx.mayChange(e.Key):
 	case !found:
 		tx.change(e)
 	case old.isMark():
-		tx.block(e.Key, readMark(old).lull())
+		tx.block(e.Key, marking)
 	case old.isPool():
 		var p pool
 		switch p.read(tx, old); {
 		case p.mayBeAbsent() || e.Deletes() && p.firm() == 0 && p.isUndecided():
-			tx.block(e.Key, shortLull)
+			tx.block(e.Key, anyMark)
 		case !e.Deletes():
 			tx.refuse(errPoolKey)
 		case p.firm() > 0:

@@ -25,7 +25,7 @@ func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
 	run(func(tx *Txn) {
 		since := tx.Save()
 		tx.Set([]byte("undecided"), value, 0)
-		Parts{tx}.Mark(since, part, nil, [][]byte{[]byte("guarded"), []byte("undecided")})
+		Parts{tx}.Mark(since, part, nil, [][]byte{[]byte("guarded"), []byte("undecided")}, 0)
 	})
 	b.Now.Elapsed += 1e6
 	b.Keys.Apply(b.Advance())

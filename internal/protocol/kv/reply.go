@@ -22,7 +22,7 @@ func (r Replies) Find(request []byte, of Fingerprint) (reply []byte, found bool)
 	switch e, present := r.load(request); {
 	case !present:
 	case e.isMark():
-		r.block(request, readMark(e).lull())
+		r.block(request, marking)
 	case e.Kind != Saved:
 		r.refuse(errKeyInUse)
 	default:

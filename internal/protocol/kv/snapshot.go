@@ -44,6 +44,9 @@ func (tx *Txn) Freeze() Basis {
 	s, b := tx.Snapshot(), &tx.basis
 	keys := *b.Keys
 	keys.directory.setPages(s.pages)
+	if b.Queue.waitsForMarks(tx) {
+		tx.errand = peeks // A run on the copy would be blocked, so the request is not done.
+	}
 	return Basis{Keys: &keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now,
 		Horizon: s.horizon, CommittedHorizon: s.horizon}
 }

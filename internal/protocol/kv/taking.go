@@ -19,7 +19,7 @@ func (ps Pools) mayStrand(old, e Entry) bool {
 func (ps Pools) outlast(claim Entry) {
 	var p pool
 	if p.open(ps.Txn, readClaim(claim).pool) && p.lastsUntil() < claim.Expiry.Due().Elapsed {
-		ps.block(p.key, shortLull)
+		ps.block(p.key, anyMark)
 	}
 }
 

@@ -1,80 +1,177 @@
 package kv
 
-import "github.com/brightgate/tutti/internal/protocol/elapsed"
+import "time"
 
-// Turns is one request's view of who is next at the keys that requests across slots wait for. Those ask again and again,
-// so without turns a key would go to whoever happened to ask first, and a request for several busy keys would starve.
-//
-// A key has one turn, which the oldest who asks gets. It keeps only younger requests from marking the key. Like the
-// Lulls in which it is kept, it is only in a leader's memory, and no promise but progress rests on it.
-type Turns struct {
-	*Txn
-	// Request is the same in all its attempts, and Age is how long ago the first began.
-	Request uint64
-	Age     elapsed.Time
+// This file is a transaction's side of the Queue.
+
+// queuing is the part of a Txn's findings that Queue.Note goes by.
+type queuing struct {
+	// If blocked is set, obstacle is the key that block was first given.
+	blocked bool
+	errand  errand
+	// isStep is set if the request spans slots, and step is then its order.
+	isStep   bool
+	step     order
+	obstacle []byte
+	needs    []need
+	// keysInLine are those that the run has used, and that others wait for.
+	keysInLine [][]byte
 }
 
-type turn struct {
-	request      uint64
-	began, until elapsed.Time
-	writes       bool
-	// yields is set if the key takes no marks at all during its lull.
-	yields bool
-}
+// An errand is what is to become of a request's place. Without one, it has a place exactly if it is blocked.
+type errand uint8
 
-// AskBetweenTurns is for a plain write that has met a mark, and will come again. If requests are taking turns at its key,
-// that would hardly ever be free, so it gets a lull.
-func (l *Lulls) AskBetweenTurns(key []byte, now elapsed.Time) {
-	if t := l.turns[string(key)]; now < t.until {
-		t.yields = true
-		l.turns[string(key)] = t
-		l.ask(key, now, longLull)
+const (
+	_ errand = iota
+	// peeks is that of a run which only reads for a Draft, and runsAgain that of one whose Draft no longer holds.
+	peeks
+	runsAgain
+	leaves
+	renews
+	stays
+	staysBriefly
+)
+
+// mostNeeds bounds those that a blocked run notes. It is enough for any request across slots.
+const mostNeeds = 4096
+
+// block notes that the run cannot go on while others do something to a key, which is nil if it is not known.
+func (tx *queuing) block(key []byte, shuns use) {
+	if !tx.blocked {
+		tx.blocked, tx.obstacle = true, key
+	}
+	if key != nil && len(tx.needs) < mostNeeds {
+		tx.needs = append(tx.needs, need{key: key, shuns: shuns})
 	}
 }
 
-// rival returns a key's turn, and whether an older request has it.
-func (ts Turns) rival(key []byte) (turn, bool) {
-	if ts.basis.Lulls == nil {
-		return turn{}, false
+// Blocked reports whether the run has met an undecided request, or one that is ahead of it. Its result and its changes must then be thrown away.
+func (tx *queuing) Blocked() bool { return tx.blocked }
+
+// Obstacle returns the key that must change before a Blocked run can get further, or nil if it is not known.
+func (tx *queuing) Obstacle() []byte { return tx.obstacle }
+
+// Queues reports whether the run has business with its leader's Queue. It must then have seen the uncommitted writes too.
+func (tx *queuing) Queues() bool { return tx.blocked || tx.errand > runsAgain }
+
+func (q *Queue) orderOf(tx *Txn) order {
+	o := tx.step
+	if !tx.isStep {
+		o = order{noRank, tx.Pass.waiter()}
 	}
-	t, now := ts.basis.Lulls.turns[string(key)], ts.basis.Now.Elapsed
-	return t, now < t.until && t.request != ts.Request && t.began <= now-ts.Age
+	if !q.isEmpty() && q.places[o.waiter] != nil {
+		return q.places[o.waiter].order
+	}
+	return o
 }
 
-// GiveWay blocks the transaction if its use of a key would be in the way of an older request, or of a plain write.
-func (ts Turns) GiveWay(key []byte, writes bool) {
-	if t, found := ts.rival(key); found && (writes || t.writes) || t.yields && ts.basis.Lulls.closes(key, ts.basis.Now.Elapsed) {
-		ts.block(key, noLull)
-	}
-}
-
-// Claim makes the request next at a key for some time, unless an older one is. It reports whether it has.
-func (ts Turns) Claim(key []byte, writes bool, lasts elapsed.Time) bool {
-	l, now := ts.basis.Lulls, ts.basis.Now.Elapsed
-	last, found := ts.rival(key)
-	if found || l == nil {
-		return false
-	}
-	if l.turns == nil || len(l.turns) >= mostLulls {
-		l.turns = map[string]turn{}
-	}
-	l.turns[string(key)], l.turnsUntil = turn{ts.Request, now - ts.Age, now + lasts, writes, last.yields}, max(l.turnsUntil, now+lasts)
-	return true
-}
-
-// ClaimPart is Claim for each key of a part that is about to be released.
-func (ts Turns) ClaimPart(id []byte, lasts elapsed.Time) {
-	if part, exists := ts.load(hiddenName(partForm, id)); exists {
-		for _, key := range keysOfPart(part) {
-			marked, _ := ts.load(key)
-			ts.Claim(key, readMark(marked).isWritten(), lasts)
+// waitsForMarks reports whether a run's request has a place at a key that is still undecided.
+func (q *Queue) waitsForMarks(tx *Txn) bool {
+	if !q.isEmpty() && q.places[tx.Pass.waiter()] != nil {
+		for key := range q.places[tx.Pass.waiter()].shuns {
+			var p pool
+			e, _ := tx.basis.Keys.Get([]byte(key))
+			if e.isPool() {
+				p.readSums(e)
+			}
+			if e.isMark() || p.isUndecided() {
+				return true
+			}
 		}
 	}
+	return false
 }
 
-// Leave ends the request's turn at a key, if it has that.
-func (ts Turns) Leave(key []byte) {
-	if l := ts.basis.Lulls; l != nil && l.turns[string(key)].request == ts.Request {
-		delete(l.turns, string(key))
+// noteUse is told of each key that a run reads or writes. It reports whether anybody waits for that.
+func (q *Queue) noteUse(tx *Txn, key []byte) bool {
+	inLine := q.lineAt(key) != nil
+	if inLine && !tx.isStep {
+		tx.keysInLine = append(tx.keysInLine, key)
 	}
+	return inLine
+}
+
+// mayChange reports whether the run may change a key. If a read across slots is ahead of it there, it is blocked.
+func (tx *Txn) mayChange(key []byte) bool {
+	if q := tx.basis.Queue; !q.noteUse(tx, key) || q.ahead(q.orderOf(tx), key, changing) == 0 {
+		return true
+	}
+	tx.block(key, marking)
+	return false
+}
+
+// A Turn is the view that a step of a request across slots has of the Queue.
+type Turn struct{ *Txn }
+
+// TurnOf says whose the step is, and must come first. The rank is zero if the request has none. Unless told
+// otherwise, the request then leaves its place in the slot.
+func (tx *Txn) TurnOf(request uint64, slot int, rank uint64) Turn {
+	tx.isStep, tx.step = true, order{noRank, waiter{id: request, slot: slot}}
+	if rank != 0 {
+		tx.step.rank = RankAfter(rank - 1)
+	}
+	return Turn{tx}
+}
+
+// IsAlone reports whether nobody waits in the ensemble, so that the step need not tell its needs unless it is to wait too.
+func (t Turn) IsAlone() bool { return t.basis.Queue.isEmpty() }
+
+// NeedMark tells of a key that the request is to mark. The pool, unless nil, is that from which it takes.
+func (t Turn) NeedMark(key []byte, writes bool, pool []byte) {
+	stored, _ := t.basis.get(key, 0)
+	t.needs = appendNeeds(t.needs, key, writes, pool, readClaim(stored.unmarked()).pool)
+}
+
+// NeedPart is NeedMark for each key of a part.
+func (t Turn) NeedPart(id []byte) {
+	if part, exists := t.basis.Keys.Get(hiddenName(partForm, id)); exists {
+		t.needs = append(t.needs, needsOfPart(part, t.basis.Keys)...)
+	}
+}
+
+// NeedStill tells of a key that must not change while the request reads its others.
+func (t Turn) NeedStill(key []byte) {
+	t.needs = append(t.needs, need{key: key, shuns: writing | changing})
+}
+
+// Standing is for a step that has told its needs. It returns about how many are ahead of it, the last rank at its keys, and
+// whether it is stalled: it may then have no place here, and should have none elsewhere.
+func (t Turn) Standing() (ahead int, lastRank uint64, stalled bool) {
+	q, o := t.basis.Queue, t.basis.Queue.orderOf(t.Txn)
+	for _, n := range t.needs {
+		ahead = max(ahead, q.ahead(o, n.key, n.does))
+	}
+	return ahead, q.lastRank(t.needs), t.blocked && t.obstacle == nil || q.stalls(t.Txn, t.needs)
+}
+
+// SyncTime returns Queue.SyncTime, or zero.
+func (t Turn) SyncTime() time.Duration {
+	if t.basis.Queue == nil {
+		return 0
+	}
+	return t.basis.Queue.SyncTime
+}
+
+// ShowNothing is for a step whose answer tells nothing of the keys. It is then not Blocked, has no changes, and waits for no commit.
+func (t Turn) ShowNothing() {
+	t.Discard()
+	t.blocked, t.refusal, t.depends = false, nil, 0
+}
+
+// Stay takes or keeps a place for the needs that have been told. Without a rank, it gets the next one here.
+func (t Turn) Stay() { t.errand = stays }
+
+// StayBriefly is Stay for a request that will not say when it leaves.
+func (t Turn) StayBriefly() { t.errand = staysBriefly }
+
+// Leave is for a step that does nothing else.
+func (t Turn) Leave() { t.errand = leaves }
+
+// Renew says that the request's coordinator still runs. That keeps its place, and the part with that id, if they exist.
+func (t Turn) Renew(id []byte) (hasPart bool) {
+	part, exists := t.basis.Keys.Get(hiddenName(partForm, id))
+	if t.errand = renews; exists {
+		t.needs = append(t.needs, need{key: part.Key})
+	}
+	return exists
 }

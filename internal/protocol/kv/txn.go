@@ -35,8 +35,8 @@ type Basis struct {
 	Now Times
 	// Horizon is the one in Keys, and CommittedHorizon the last that is committed.
 	Horizon, CommittedHorizon *Horizon
-	// Lulls is nil unless the keys have lately had marks.
-	Lulls *Lulls
+	// Queue is nil unless the keys have lately had marks.
+	Queue *Queue
 	// Audience is nil unless somebody listens.
 	Audience Audience
 }
@@ -99,10 +99,6 @@ type findings struct {
 	madeRecords bool
 	urgency     Urgency
 	skipsSums   bool
-	// If blocked is set, obstacle and lull are what block was first given.
-	blocked     bool
-	obstacle    []byte
-	lull        lullLength
 	refusal     error
 	overwritten []overwrite
 	caller      uint32
@@ -115,6 +111,7 @@ type findings struct {
 	workWithheld int
 	// draft is nil unless this is the Txn of a Draft.
 	draft *Draft
+	queuing
 }
 
 const searchLimit = 16
@@ -151,6 +148,9 @@ func (tx *Txn) read(key []byte, e *Entry) (present bool) {
 		*e, present = tx.draft.fetch(key)
 		return present
 	}
+	if q := tx.basis.Queue; !q.isEmpty() {
+		q.noteUse(tx, key)
+	}
 	if present = tx.basis.read(key, hashAmong(tx.Hints, key), e); present {
 		tx.depends = max(tx.depends, e.Version)
 		present = e.Expiry == 0 || tx.surelyRuns(e.Expiry) || !tx.ended(*e)
@@ -178,7 +178,7 @@ func (tx *Txn) ended(e Entry) bool {
 	case b.Horizon.Ends(e):
 		tx.depends = max(tx.depends, b.Horizon.Seq)
 	case b.Now.Reaches(e.Expiry.Due()) && !b.Keys.EndsUpTo(b.Now).Reaches(e.Expiry.Due()):
-		tx.block(nil, noLull)
+		tx.block(nil, 0)
 		return false
 	case b.Now.Reaches(e.Expiry.Due()):
 		tx.advance()
@@ -215,7 +215,10 @@ func (tx *Txn) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
 
 // Stamp returns a number that differs between two transactions if the key was written
 // between them, even if it is absent in both. For an absent key it may also differ needlessly.
-func (tx *Txn) Stamp(key []byte) Seq {
+func (tx *Txn) Stamp(key []byte) Seq { return tx.stamp(key, nil) }
+
+// stamp is Stamp. The key's line, unless nil, tells its own deletes from those of other keys.
+func (tx *Txn) stamp(key []byte, l *line) Seq {
 	if e, ok := tx.Get(key); e.Kind == Pooled {
 		return Pools{tx}.stamp(e)
 	} else if ok {
@@ -233,6 +236,9 @@ func (tx *Txn) Stamp(key []byte) Seq {
 		return absent | tx.basis.Next
 	}
 	erased := *tx.basis.Erasures.Of(key)
+	if l != nil {
+		erased = l.erased
+	}
 	tx.depends = max(tx.depends, erased)
 	return absent | erased
 }

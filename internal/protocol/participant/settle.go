@@ -39,7 +39,8 @@ const (
 func Overdue(e kv.Entry) (messages []Message) {
 	if note, isPart := e.PartNote(); isPart {
 		r := codec.NewReader(note)
-		return []Message{{Kind: Ask, Part: basket.ReadPart(&r)}}
+		p := basket.ReadPart(&r)
+		return []Message{{Kind: Ask, Part: basket.Part{Attempt: p.Attempt, Place: p.Place}}}
 	}
 	for _, p := range CommittedParts(e) {
 		messages = append(messages, Message{Kind: Apply, Part: p})

@@ -24,7 +24,8 @@ func fields(line string) Args { return bytes.Fields([]byte(line)) }
 func (l *leader) commit(run func(*kv.Txn)) *kv.Txn {
 	tx := new(kv.Txn)
 	tx.Begin(l.Basis)
-	if run(tx); !tx.Blocked() && len(tx.Changes()) > 0 {
+	run(tx)
+	if l.Queue.Note(tx); !tx.Blocked() && len(tx.Changes()) > 0 {
 		l.apply(tx.Changes())
 	}
 	return tx

@@ -5,9 +5,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
@@ -188,7 +190,7 @@ func TestUndecidedTakesAndGuardsDoNotExcludeEachOther(t *testing.T) {
 
 func TestAKeyTakesNoNewGuardsWhileAWriteWaits(t *testing.T) {
 	l := newLeader(t)
-	l.Lulls = new(kv.Lulls)
+	l.Queue = new(kv.Queue)
 	first := l.upTo(basket.DecideCommand, l.begin("CAS.DO r IFVER closed 0 SET a 1", 1))
 	l.expect("SET closed 1 => blocked")
 	l.upTo(basket.DecideCommand, l.begin("CAS.DO s IFVER closed 0 SET b 1", 2))
@@ -393,9 +395,9 @@ func TestThePartsInOneEnsembleAreAppliedTogether(t *testing.T) {
 	l.expect("MGET a b => 1 1")
 }
 
-func TestAGuardOnABusyPoolGetsThroughTheLullThatItAsksFor(t *testing.T) {
+func TestAGuardOnABusyPoolDoesNotGiveWayToItself(t *testing.T) {
 	l := newLeader(t)
-	l.Lulls = new(kv.Lulls)
+	l.Queue = new(kv.Queue)
 	l.say("POOL.SET {p} 9")
 	take := l.upTo(basket.DecideCommand, l.begin("CAS.DO r TAKE {p} {p}1 1", 1))
 	guard := l.upTo(basket.PrepareCommand, l.begin("CAS.DO s IFEQ {p} 9", 2))
@@ -409,7 +411,7 @@ func TestAGuardOnABusyPoolGetsThroughTheLullThatItAsksFor(t *testing.T) {
 
 func TestAReadThatMayNotMarkGetsThroughConstantWritesAndThenLetsThemGoOn(t *testing.T) {
 	l := newLeader(t)
-	l.Lulls = new(kv.Lulls)
+	l.Queue = new(kv.Queue)
 	s := l.begin("MGET a b", 1)
 	for len(s.steps) > 0 {
 		l.say("INCR a")
@@ -422,29 +424,44 @@ func TestAReadThatMayNotMarkGetsThroughConstantWritesAndThenLetsThemGoOn(t *test
 	if _, fate, _ := s.Outcome(); fate != basket.Answered {
 		t.Errorf("its fate is %d", fate)
 	}
+	// This one always claims to be first, under a new name, and never leaves.
+	const writes = 4200
 	waits := 0
-	for range 1200 {
-		l.wait(time.Millisecond)
-		if l.commit(func(tx *kv.Txn) { tx.AskForStillness([]byte("a")) }); l.say("INCR a") == blocked {
+	for i := range writes {
+		l.commit(func(tx *kv.Txn) {
+			tx.Pass.OnlyReads = true
+			turn := tx.TurnOf(uint64(i), 0, 1)
+			turn.NeedStill([]byte("a"))
+			turn.Stay()
+		})
+		if l.say("INCR a") == blocked {
 			waits++
 		}
+		if now := time.Duration(i+1) * time.Millisecond; now%kv.ReviewEvery == 0 {
+			l.Queue.Review(mono.Time(now), 350*time.Millisecond, l.Next, l.Keys, nil)
+		}
 	}
-	if waits > 300 {
-		t.Errorf("a reader who never stops holds up %d of 1,200 writes", waits)
+	if waits > writes/4 {
+		t.Errorf("a reader who never stops holds up %d of %d writes", waits, writes)
 	}
 }
 
-func TestARequestThatMustLetItsMarksGoKeepsItsTurnButNotForLong(t *testing.T) {
+func TestARequestThatLetsItsMarksGoKeepsItsPlaceOnlyWhileItAsks(t *testing.T) {
 	l := newLeader(t)
-	l.Lulls = new(kv.Lulls)
+	l.Queue = &kv.Queue{Bytes: new(atomic.Int64)}
 	l.upTo(basket.DecideCommand, l.begin("MSET a 1", 1))
-	old := l.begin("MSET b 2 a 2", 2) // The slot of b is the lower.
-	old.clock = time.Second
-	step := l.upTo(basket.ReleaseCommand, old).takeStep(0)
-	l.serve(step)
+	old := l.upTo(basket.ReleaseCommand, l.begin("MSET b 2 a 2", 2))
+	for _, step := range old.steps {
+		l.serve(step)
+	}
 	young := l.upTo(basket.PrepareCommand, l.begin("MSET b 3", 3)).takeStep(0)
 	l.serve(young)
-	l.expect("GET b => _\nwait 1s")
+	l.expect("GET b => _")
+	for now := range mono.Time(2) {
+		l.Queue.Review(1+now*mono.Time(time.Second), time.Second, l.Next, l.Keys, nil)
+	}
 	l.serve(young)
-	l.expect("GET b => blocked")
+	if l.expect("GET b => blocked"); l.Queue.Bytes.Load() != 0 {
+		t.Errorf("the empty queue counts %d bytes", l.Queue.Bytes.Load())
+	}
 }

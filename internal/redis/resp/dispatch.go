@@ -145,6 +145,7 @@ func init() {
 	add("tutti.cluster", -1, onNode((*local).identify), nodesOnly|public)
 	add("tutti.replay", 1, onNode((*local).replay), nodesOnly)
 	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
+	add("tutti.again", -3, onNode((*local).again), nodesOnly)
 	add("tutti.map", -1, onServer((*Server).routeMap), nodesOnly)
 	add("tutti.peers", 2, onServer((*Server).peers), nodesOnly)
 	add("tutti.crowd", 1, onServer((*Server).tellCrowd), nodesOnly)

@@ -110,6 +110,7 @@ func (l *local) relay(args command.Args) *wire.Error {
 	for _, relayed := range commands {
 		c.answer(relayed)
 		c.afterReply()
+		endPlace(l) // Only the first is sure to come again with it.
 		if mayWait && time.Since(began) > relayFor {
 			c.terms.refuse()
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -173,7 +174,7 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 // read runs the operation in hand, and reports whether that settled it.
 func (l *local) read(slot int) bool {
 	c := l.conn
-	l.tx.Hints = c.parsed.hints
+	l.tx.Hints, l.tx.Pass.OnlyReads = c.parsed.hints, c.role < auth.Write
 	done := c.server.Backend.Read(slot, &l.tx, &c.op)
 	l.tx.Hints = nil // Their keys lie in the input buffer.
 	return done
@@ -217,7 +218,7 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	s.fill(c, j)
 	s.Pass = l.tx.Pass
 	// A smart client's connection is shared, and all that follows a reply would wait with it.
-	s.Pass.Waits = !c.smart
+	s.Pass.Waits, s.Pass.OnlyReads = !c.smart, c.role < auth.Write
 	identify(&s.Pass, c.chargedAs)
 	s.op.plenty = c.server.plenty.hintFor(j.body)
 	s.cost += l.likelyReply
@@ -255,7 +256,7 @@ var failures = [...]*wire.Error{
 	kv.NoQuorum:   wire.Errorf(wire.ClusterDown, "too few of the slot's peers can be reached; see tutti status"),
 	kv.Full:       wire.Errorf(wire.OutOfMemory, "the node is out of memory or disk space; reads and deletes still work"),
 	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", kv.MaxWriteBytes),
-	kv.Undecided:  wire.Errorf(wire.TryAgain, "undecided: a key is part of a request across slots that is still under way"),
+	kv.Undecided:  wire.Errorf(wire.TryAgain, wire.Undecided),
 	kv.OverBudget: wire.Errorf(wire.OutOfMemory, "this client's share of the room for saved replies is used up; try again when some have ended, and give a shorter KEEP"),
 	kv.Closed:     errClosed,
 	kv.Renamed:    errRenamed,

@@ -64,7 +64,7 @@ var keyless = map[string][]string{
 	"client":  {"id", "setname", "getname", "info", "setinfo", "no-evict", "no-touch", "capa", "tracking", "caching"},
 	"cluster": {"slots", "shards", "nodes", "info", "myid", "myshardid", "keyslot"},
 	// The commands inside these are checked in their turn, and the far end of a tunnel has a login of its own.
-	"tutti.by": nil, "tutti.relay": nil, "tutti.exec": nil, "tutti.tunnel": nil, "tutti.tunnelled": nil,
+	"tutti.again": nil, "tutti.by": nil, "tutti.relay": nil, "tutti.exec": nil, "tutti.tunnel": nil, "tutti.tunnelled": nil,
 	// These leave other users' keys out of their replies.
 	"scan": nil, "tutti.scan": nil,
 }

@@ -121,7 +121,7 @@ var unknownCommand = command.Spec{Name: "(malformed)"}
 
 // pickCall sets call to one of the commands that a request carries, at random, and returns their number.
 func pickCall(call *command.Call, args command.Args) (among int) {
-	const deepest = 3 // TUTTI.BY, TUTTI.RELAY, TUTTI.EXEC
+	const deepest = 4 // TUTTI.BY, TUTTI.AGAIN, TUTTI.RELAY, TUTTI.EXEC
 	among = 1
 	for range deepest + 1 {
 		h := lookup(args[0])
@@ -132,6 +132,9 @@ func pickCall(call *command.Call, args command.Args) (among int) {
 		switch h.Name {
 		case "tutti.by":
 			args = args[3:]
+			continue
+		case "tutti.again":
+			args = args[2:]
 			continue
 		case "tutti.relay":
 			list = args[3:]

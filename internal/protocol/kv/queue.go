@@ -1,0 +1,293 @@
+package kv
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+)
+
+// A Queue is the one order in which requests wait for an ensemble's marked keys. They ask again and again, so without it
+// a key would go to whoever happened to ask first, and guards and takes, which share keys, might never all be gone.
+//
+// A request that waits has a place, with a rank, at every key that it needs. Nobody behind it may do there what it
+// shuns, and whoever comes later is ranked behind it. So it waits only for marks that exist, and for those ahead. A
+// request across slots has one rank in all of them, and waits without marks, so no two wait for each other.
+//
+// It is only in a leader's memory, and no promise but progress rests on it. Transactions only read it.
+type Queue struct {
+	// Bytes, unless nil, counts the memory of all the node's queues.
+	Bytes *atomic.Int64
+	// SyncTime is how long the node's syncs have lately taken. It tells those who wait how often to ask.
+	SyncTime time.Duration
+
+	places map[waiter]*place
+	lines  map[string]*line
+	upkeep
+}
+
+// mostQueuedBytes bounds Queue.Bytes. Beyond it, requests ask without a place. Those who may only read get half.
+const mostQueuedBytes, bytesPerPlace, bytesPerKey = 32 << 20, 400, 250
+
+// A use is a set of things that a request may do to a key.
+type use uint8
+
+const (
+	writing  use = 1 << iota // marking it for a change
+	guarding                 // marking it to stay as it is
+	taking                   // marking a claim, of which the key is the pool
+	changing                 // changing it, with a mark or without
+	uses     = iota
+
+	marking = writing | guarding
+	anyMark = marking | taking
+)
+
+// A need is what a request would do to a key, and what others must not be doing there.
+type need struct {
+	key         []byte
+	does, shuns use
+}
+
+// needFor returns that of a mark. Only guards can share a key, and only takes a pool.
+func needFor(key []byte, does use) need {
+	return need{key, does, anyMark &^ (does &^ writing)}
+}
+
+// A waiter tells a request from all others, each time that it comes.
+type waiter struct {
+	id uint64
+	// slot is that of a request across slots. For any other it is one of the constants below.
+	slot int
+	// key is set only for one that is unnamed.
+	key string
+}
+
+const (
+	// A request on a shared connection is told to come again, and then has a Pass.Place.
+	named = -1 - iota
+	// Until it has, or if its client gives none, all on its connection that wait for one key count as one.
+	unnamed
+	// Any other waits at the node, and its connection with it.
+	alone
+)
+
+func (p *Pass) waiter() waiter {
+	if p.Place != 0 {
+		return waiter{id: uint64(p.Place), slot: named}
+	}
+	return waiter{id: uint64(p.Connection), slot: alone}
+}
+
+// An order is a waiter with its rank. That is noRank if it has no place.
+type order struct {
+	rank uint64
+	waiter
+}
+
+const noRank = math.MaxUint64
+
+// RankAfter returns the rank of a request that is to wait behind another.
+func RankAfter(rank uint64) uint64 { return min(rank, noRank-2) + 1 }
+
+type place struct {
+	order
+	shuns map[string]use
+	// onlyReads is set if its user may not write.
+	onlyReads bool
+	// brief is set if its request might get through without the queue's knowing.
+	brief bool
+	// askedAt was the last write when it last asked. Lapses is zero until that is committed.
+	askedAt Seq
+	lapses  mono.Time
+	// age counts the time of the reviews that it has seen, and until excusedUntil it is taken to be waiting for a mark.
+	age, excusedUntil time.Duration
+}
+
+// A line is the places at one key.
+type line struct {
+	// shunning has, for each use, those that shun it, in order. All shun writing, which is the first.
+	shunning [uses][]*place
+	// erased is at or after the last delete of the key.
+	erased Seq
+}
+
+func search(places []*place, o order) int {
+	at, _ := slices.BinarySearchFunc(places, o, func(p *place, o order) int {
+		return cmp.Or(cmp.Compare(p.rank, o.rank), cmp.Compare(p.id, o.id), cmp.Compare(p.slot, o.slot))
+	})
+	return at
+}
+
+func (q *Queue) isEmpty() bool { return q == nil || len(q.places) == 0 }
+
+func (q *Queue) lineAt(key []byte) *line {
+	if q.isEmpty() {
+		return nil
+	}
+	return q.lines[string(key)]
+}
+
+// ahead returns about how many places keep a request from doing something to a key. It is zero only if none does.
+func (q *Queue) ahead(o order, key []byte, does use) (n int) {
+	if l := q.lineAt(key); l != nil {
+		for i, places := range l.shunning {
+			if does&(1<<i) != 0 {
+				n = max(n, search(places, o))
+			}
+		}
+	}
+	return n
+}
+
+// lastRank returns that of the last place at any of some keys, or zero.
+func (q *Queue) lastRank(needs []need) (rank uint64) {
+	for _, n := range needs {
+		if l := q.lineAt(n.key); l != nil {
+			rank = max(rank, l.shunning[0][len(l.shunning[0])-1].rank)
+		}
+	}
+	return rank
+}
+
+// borrow counts memory, unless there is too little.
+func (q *Queue) borrow(bytes int, onlyReads bool) bool {
+	most := int64(mostQueuedBytes)
+	if onlyReads {
+		most /= 2
+	}
+	if q.Bytes != nil && q.Bytes.Add(int64(bytes)) > most {
+		q.repay(bytes)
+		return false
+	}
+	return true
+}
+
+func (q *Queue) repay(bytes int) {
+	if q.Bytes != nil {
+		q.Bytes.Add(-int64(bytes))
+	}
+}
+
+// stay gives a transaction's request a place, or keeps the one that it has, and adds to its needs. It gets the next rank unless it has one.
+func (q *Queue) stay(tx *Txn, o order, needs []need, brief bool) {
+	p := q.places[o.waiter]
+	if q.stalls(tx, needs) {
+		q.leave(o.waiter)
+		return
+	}
+	if p == nil {
+		if len(needs) == 0 || !q.borrow(bytesPerPlace, tx.Pass.OnlyReads) {
+			return
+		}
+		if o.rank == noRank {
+			o.rank = RankAfter(q.lastRank(needs))
+		}
+		if q.places == nil {
+			q.places, q.lines = map[waiter]*place{}, map[string]*line{}
+		}
+		p = &place{order: o, shuns: map[string]use{}, onlyReads: tx.Pass.OnlyReads}
+		q.places[o.waiter] = p
+	}
+	if p.brief, p.askedAt, p.lapses = brief, tx.basis.Next-1, 0; tx.obstacle != nil {
+		p.excusedUntil = p.age + 2*ReviewEvery
+	}
+	for _, n := range needs {
+		q.addNeed(p, n, tx.basis.Erasures)
+	}
+}
+
+func (q *Queue) addNeed(p *place, n need, erasures *Erasures) {
+	had := p.shuns[string(n.key)]
+	added := (n.shuns | writing) &^ had
+	if added == 0 || had == 0 && !q.borrow(bytesPerKey+len(n.key), p.onlyReads) {
+		return
+	}
+	key := string(n.key)
+	l := q.lines[key]
+	if l == nil {
+		l = &line{erased: *erasures.Of(n.key)}
+		q.lines[key] = l
+	}
+	p.shuns[key] = had | added
+	for i, places := range l.shunning {
+		if added&(1<<i) != 0 {
+			l.shunning[i] = slices.Insert(places, search(places, p.order), p)
+		}
+	}
+}
+
+// leave ends a request's place, if it has one.
+func (q *Queue) leave(w waiter) {
+	p := q.places[w]
+	if p == nil {
+		return
+	}
+	delete(q.places, w)
+	q.repay(bytesPerPlace)
+	for key, shuns := range p.shuns {
+		l := q.lines[key]
+		for i, places := range l.shunning {
+			if shuns&(1<<i) != 0 {
+				at := search(places, p.order)
+				l.shunning[i] = slices.Delete(places, at, at+1)
+			}
+		}
+		if q.repay(bytesPerKey + len(key)); len(l.shunning[0]) == 0 {
+			delete(q.lines, key)
+		}
+		q.freedWrites = q.freedWrites || shuns&changing != 0
+	}
+}
+
+// Leave ends the place of a request that waits no longer.
+func (q *Queue) Leave(pass *Pass) { q.leave(pass.waiter()) }
+
+// Dismiss ends all places.
+func (q *Queue) Dismiss() {
+	for w := range q.places {
+		q.leave(w)
+	}
+}
+
+// NoteDelete follows each that the leader makes.
+func (q *Queue) NoteDelete(key []byte, seq Seq) {
+	if l := q.lineAt(key); l != nil {
+		l.erased = seq
+	}
+}
+
+// Note follows the run of a request that its leader is about to answer, or to make wait. The request takes, keeps or
+// leaves its place. Note reports whether plain writes may have been waiting for a place that has gone.
+func (q *Queue) Note(tx *Txn) (freedWrites bool) {
+	if q == nil || tx.errand == peeks || q.isEmpty() && len(tx.needs) == 0 {
+		return false
+	}
+	isUnnamed := tx.Pass.Place == 0 && !tx.Pass.Waits
+	isDone := !tx.blocked && tx.errand != runsAgain
+	for i := 0; i < len(tx.keysInLine) && (isDone || !isUnnamed); i++ {
+		q.leave(waiter{uint64(tx.Pass.Connection), unnamed, string(tx.keysInLine[i])})
+	}
+	switch o := q.orderOf(tx); {
+	case tx.errand == renews:
+		q.renew(tx, o.waiter)
+	case tx.errand == stays, tx.errand == staysBriefly:
+		q.stay(tx, o, tx.needs, tx.errand == staysBriefly)
+	case isDone:
+		q.leave(o.waiter)
+	case !isUnnamed:
+		q.stay(tx, o, tx.needs, !tx.blocked)
+	default:
+		for i, n := range tx.needs {
+			// A plain read would get through by a way that passes the queue.
+			if n.shuns != writing {
+				q.stay(tx, order{noRank, waiter{o.id, unnamed, string(n.key)}}, tx.needs[i:i+1], true)
+			}
+		}
+	}
+	freedWrites, q.freedWrites = q.freedWrites, false
+	return freedWrites
+}

@@ -1,0 +1,162 @@
+package participant
+
+import (
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// This file answers the steps of a basket.Coordinator that have clauses. None waits for marks: replies come in order, so
+// that could hold up the very step that would take those away. A request waits by asking again, with a place in the kv.Queue.
+
+// ballot is one such step.
+type ballot struct {
+	kv.Turn
+	part    *basket.Part
+	errand  basket.Errand
+	clauses []basket.Clause
+	// toldNeeds is set once the Turn has those of the clauses.
+	toldNeeds bool
+}
+
+func newBallot(tx *kv.Txn, p *basket.Part, clauses []basket.Clause) ballot {
+	errand, rank := p.Errand()
+	return ballot{Turn: tx.TurnOf(p.Request(), p.Slot, rank), part: p, errand: errand, clauses: clauses}
+}
+
+// Check votes as Prepare would, as far as that can be told without marking anything. It is Busy only for marks, though.
+func Check(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
+	b, before := newBallot(tx, &p, clauses), tx.Save()
+	switch b.errand {
+	case basket.Renew:
+		return basket.Vote{Busy: b.Renew(p.Name())}
+	case basket.Leave:
+		b.Leave()
+		return basket.Vote{}
+	}
+	result := rehearse(tx, clauses)
+	if result.Applied() && b.errand != basket.NoErrand {
+		kv.Parts{Txn: tx}.TryMark(before, p.Name(), keysOf(nil, clauses))
+	}
+	if tx.RollBack(before); !result.Applied() && !tx.Blocked() {
+		return basket.Vote{Result: basket.Result{Failed: result.Failed, Error: result.Error}}
+	}
+	vote := b.wait(basket.Vote{Busy: tx.Blocked()})
+	b.ShowNothing()
+	return vote
+}
+
+// Prepare marks the keys of some clauses, if they would all apply, and it is the request's turn.
+func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
+	b, before := newBallot(tx, &p, clauses), tx.Save()
+	try := rehearse
+	if p.Number == basket.Reservation {
+		try = reserve
+	}
+	vote := fitted(basket.Vote{Result: try(tx, clauses)}, p.Room)
+	passes := vote.Applied() && !vote.Busy && !tx.Blocked()
+	isBehind := passes && b.position().Ahead > 0
+	if passes && !isBehind {
+		var note [64]byte
+		stored, keys := basket.Part{Attempt: p.Attempt, Place: p.Place}, keysOf(make([][]byte, 0, 16), clauses)
+		vote.Lasts = kv.Parts{Txn: tx}.Mark(before, p.Name(), stored.Append(note[:0]), keys, p.Age.Microseconds())
+		if !tx.Blocked() && (kv.Parts{Txn: tx}).WritesWatched(keys) {
+			vote.AskForPlace()
+		}
+	}
+	switch {
+	case isBehind || tx.Blocked():
+		vote = b.wait(basket.Vote{Busy: true, Size: vote.Size})
+	case vote.Busy:
+		vote = basket.Vote{Busy: true, Size: vote.Size}
+	default:
+		vote.Closes = tx.Urgency() == kv.Closing
+		return vote
+	}
+	b.ShowNothing()
+	return vote
+}
+
+// Look reads the keys of some clauses, with their stamps.
+func Look(tx *kv.Txn, p basket.Part, clauses []basket.Clause) (v basket.Vote) {
+	b := newBallot(tx, &p, clauses)
+	for i := range clauses {
+		v.Stamps = codec.AppendFixed(v.Stamps, tx.ValueStamp(clauses[i].Key))
+		v.Found = append(v.Found, find(tx, &clauses[i]))
+	}
+	for i := 0; i < len(clauses) && b.hasCompany(); i++ {
+		b.NeedStill(clauses[i].Key)
+	}
+	b.toldNeeds = true
+	if v = b.wait(fitted(v, p.Room)); tx.Blocked() {
+		v.Busy, v.Stamps, v.Found = true, nil, nil
+		b.ShowNothing()
+	}
+	return v
+}
+
+// hasCompany is false for nearly every step, which then has nothing to do with the queue.
+func (b *ballot) hasCompany() bool {
+	return !b.IsAlone() || b.Blocked() || b.errand != basket.NoErrand || b.part.Insists
+}
+
+func (b *ballot) position() (at basket.Position) {
+	if !b.hasCompany() {
+		return at
+	}
+	for i := 0; i < len(b.clauses) && !b.toldNeeds; i++ {
+		b.NeedMark(b.clauses[i].Key, b.clauses[i].Verb.Writes(), b.clauses[i].Pool)
+	}
+	b.toldNeeds = true
+	at.Ahead, at.LastRank, at.Stalled = b.Standing()
+	at.SyncTime = b.SyncTime()
+	return at
+}
+
+// wait completes a vote that has marked nothing, and gives the request a place if it wants one.
+func (b *ballot) wait(v basket.Vote) basket.Vote {
+	switch v.SetPosition(b.position()); {
+	case b.errand == basket.Stay:
+		b.Stay()
+	case b.errand != basket.NoErrand:
+	case b.part.Turn > 0 && v.Busy: // A coordinator of release 0.3 has no errands, and asks in these two ways.
+		b.Stay()
+	case b.part.Insists:
+		b.StayBriefly()
+	}
+	return v
+}
+
+// rehearse is run for a caller that will roll the changes back.
+func rehearse(tx *kv.Txn, clauses []basket.Clause) basket.Result {
+	if len(clauses) == 1 {
+		kv.Pools{Txn: tx}.SkipSums()
+	}
+	return run(tx, clauses)
+}
+
+// reserve is rehearse for a reservation, which is one DEL of a key that must be absent.
+func reserve(tx *kv.Txn, clauses []basket.Clause) basket.Result {
+	if _, present := tx.Get(clauses[0].Key); present || len(clauses) > 1 || clauses[0].Verb != basket.Delete {
+		return basket.Result{Failed: 1}
+	}
+	kv.Parts{Txn: tx}.Reserve(clauses[0].Key)
+	return basket.Result{}
+}
+
+func keysOf(keys [][]byte, clauses []basket.Clause) [][]byte {
+	for i := range clauses {
+		keys = append(keys, clauses[i].Key)
+	}
+	return keys
+}
+
+func fitted(v basket.Vote, room int) basket.Vote {
+	for _, f := range v.Found {
+		v.Size += len(f.Value)
+	}
+	if v.Size > room {
+		v.Busy, v.Found = true, nil
+	}
+	return v
+}

@@ -55,6 +55,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [orphans](orphans.md), [extending-a-hold](extending-a-hold.md) | a stock client's timeout made final at a gateway; more time for a fan |
 | [admission](admission.md) | one way through a gateway: the fence, order and doubt, and what they cost; it replaces the orphans |
 | [fence-that-waits](fence-that-waits.md) | a gateway's commands wait for earlier writes, where they used to refuse them |
+| [one-order-of-waiting](one-order-of-waiting.md) | one queue for marked keys, in place of turns, lulls and limits of time |
 | [steering](steering.md) | nodes forward their stock clients' commands around a change of leader |
 | [declared-watches](declared-watches.md) | `WATCH` only after a declaration that is sure to be repeated; it replaces the kept watches |
 | [current-evidence](current-evidence.md) | what it takes to give leave to stop, empty or give up a node |
@@ -103,6 +104,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 
 | | |
 |---|---|
+| [W14](w14-declarations-by-hand.md) | a declaration by hand was lost with its connection (partly open) |
 | [W14 and L12](w14-shared-connections.md) | the other ways to lose a watch (partly open) |
 | [W30 and L5](w30-lost-decisions.md) | a refused request was applied when its home was lost (partly open) |
 | [W31](w31-moves-that-had-finished.md) | a new root called off moves that the old one had finished |
@@ -182,12 +184,16 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R38](r38-set-cancelled-a-rebalance.md) | `tutti set` called off a rebalance that waited for a node |
 | [R39](r39-replacement-in-another-zone.md) | a replacement in another zone stayed mostly empty |
 | [R46](r46-a-user-in-the-shell.md) | `TUTTI_USER` broke `tutti dev` |
-| [R22](r22-stalls-on-slow-disks.md) | stalls on slow disks and links (partly open) |
+| [R22](r22-stalls-on-slow-disks.md) | stalls on slow disks and links |
+| [R25](r25-guard-on-a-busy-pool.md) | a basket that guarded a busy pool starved |
+| [R26](r26-readers-of-a-busy-pool.md) | a reader of a busy pool starved among other readers |
 | [R28](r28-full-cluster-hands-nothing-over.md) | a full cluster handed no leadership over |
+| [R42](r42-read-of-many-busy-slots.md) | a read of many busy slots ran out of time |
 | [R47 and R48](r47-first-steps.md) | Ctrl-C left a node of `tutti dev` running, and the tutorial failed after the README |
 | [R53](r53-reads-of-busy-pools.md) | reads of busy pools ran out of time |
 | [R54](r54-open-with-ensembles-unheard.md) | `tutti open` passed while unresolved requests were out of reach |
 | [R60](r60-writes-after-a-pause.md) | fresh writes were refused after a pause |
+| [R61](r61-short-timers-on-slow-disks.md) | a basket that set a short timer never committed on slow disks |
 | [R62](r62-replacement-that-pauses.md) | a replacement that paused while it was filled stayed almost empty |
 | [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |
 | [L4](l4-holds-end-in-parts.md) | a hold across slots ends in parts (partly open) |
@@ -201,6 +207,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L21](l21-date-jumps-under-a-mark.md) | a request's order rested on the time of day not jumping |
 | [L22](l22-phpredis-and-timeouts.md) | phpredis's cluster client takes TIMEOUT for false (open) |
 | [L23](l23-the-end-of-the-log.md) | damage to the end of the log passed for a torn write (partly open) |
+| [L31](l31-reads-among-baskets.md) | reads had no turn among baskets |
 | [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |
 | [L76](l76-commit-by-the-view-before.md) | the simulator accepted a commit by the view before |
 | [L83](l83-no-ballast-at-all.md) | with no ballast at all, overwrites took the room for elections |

@@ -133,7 +133,8 @@ func refillLongLists(s *meta.State, f placement.Fleet, lists []quorum.List) {
 }
 
 // keepFoundingListsWhole gives missing founders back the places that no other node has taken. Their ensembles then
-// wait, since a shorter list would confirm writes on fewer disks than the operator has asked for.
+// wait, since a shorter list would confirm writes on fewer disks than the operator has asked for. Nor does a list
+// grow before it is founded, since it would then wait for more founders than there need ever be at once.
 func (fix *fixer) keepFoundingListsWhole(now mono.Time, lists []quorum.List) {
 	for i, planned := range lists {
 		e := fix.s.Ensemble(quorum.EnsembleID(i))
@@ -144,13 +145,19 @@ func (fix *fixer) keepFoundingListsWhole(now mono.Time, lists []quorum.List) {
 		if now >= fix.health.blameFrom {
 			awaited = awaited.Without(fix.obstructing[e.ID]...)
 		}
-		lists[i] = fillUp(planned, awaited)
+		lists[i] = cutDown(fillUp(planned, awaited), e.View.New)
 	}
 }
 
 // fillUp returns a list that has been made as long as another, with members of that.
 func fillUp(list, from quorum.List) quorum.List {
 	return slices.Concat(list, from.Without(list...))[:max(len(list), len(from))]
+}
+
+// cutDown returns a list that is no longer than another. It keeps all the members that they share.
+func cutDown(list, to quorum.List) quorum.List {
+	added := list.Without(to...)
+	return list.Without(added[:max(0, len(list)-len(to))]...)
 }
 
 // resumeWithin is how soon a node must be back for a rebalance to go on by itself. Data should not start
@@ -207,9 +214,10 @@ func mayReturn(n *meta.Node, h *health) bool {
 
 func found(d *draft, f placement.Fleet) {
 	lists := f.Found(d.Cluster.Ensembles)
+	// Nodes may have failed or joined by now. The root's list is as long as it was at init.
+	whole := destination(d.Ensemble(quorum.Root))
 	for i := range lists {
-		// Too few nodes may be open by now. The root's list was whole at init, and never gets shorter.
-		lists[i] = fillUp(lists[i], destination(d.Ensemble(quorum.Root)))
+		lists[i] = cutDown(fillUp(lists[i], whole), whole)
 	}
 	records := make([]meta.Record, len(lists))
 	for i, preferred := range f.Leaders(lists, nil) {

@@ -12,4 +12,12 @@
 
 **Cost.** One more decision.
 
-**What remains.** The note stays while the absent founder is neither back nor replaced.
+## While a founder is away
+
+The note at first stayed on every founder until the absent one was back or replaced. So three early disks of five, the absent founder and one peer that had missed a decision still went on without it.
+
+The leader now takes the note off each founder as soon as it sees that one in step. That costs at most one more decision for each. `sim.TestAFounderThatIsAwayLetsNoOtherPassForNew` shows it, and catches `one-absent-founder-keeps-all-unsealed`.
+
+## What no design can close
+
+`TestKnownL14` puts every disk that ever took part back to its first commit, and then starts the absent founder. The nodes then hold what they would if all had crashed during `init`, before any decision, and they exchange the same messages. Such a founding must go on, so this one does. In general, a disk is known to have gone back only while some node still knows that it had got further.

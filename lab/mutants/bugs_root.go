@@ -2,6 +2,10 @@ package main
 
 // The root and gossip.
 var rootBugs = []mutant{
+	{"one-absent-founder-keeps-all-unsealed", "every founder of the root passes for one that was never sealed, while one is away",
+		[]edit{{"protocol/root", "behind.Has(id)", "id != 0 && len(behind) > 0"}}},
+	{"founding-lists-grow", "a node that joins makes a founding list longer, and so takes no missing founder's place",
+		[]edit{{"protocol/root", "cutDown(fillUp(planned, awaited), e.View.New)", "fillUp(planned, awaited)"}}},
 	{"salvage-drops-copies", "an ensemble whose data is given up is founded again without a survivor that was to move",
 		[]edit{{"protocol/root", "list := fillUp(holders, planned)", "list := planned"}}},
 	{"salvage-elects-early", "such an ensemble chooses its state before every member has voted",

@@ -136,9 +136,11 @@ func (c *Core) confirm(revision meta.Revision) {
 
 func (c *Core) decide(h *hosted) {
 	t, now, state := c.term, c.env.Now, c.Meta()
-	if v := h.View; v.Unsealed != 0 && !v.Changing() && t.sealedUnder != v.Version && len(h.Status().Behind) == 0 {
-		t.sealedUnder = v.Version
-		t.Submit(root.NoteAllSealed(v.Version), func(error) {})
+	if v := h.View; v.Unsealed != 0 && !v.Changing() && t.sealedUnder != v.Version {
+		if unsealed := root.StillUnsealed(v, h.Status().Behind); unsealed != v.Unsealed {
+			t.sealedUnder = v.Version
+			t.Submit(root.NoteSealed(v.Version, unsealed), func(error) {})
+		}
 	}
 	if now >= max(t.Due(), t.decideAt) {
 		records := t.Decide(now, state, c.rootHears)

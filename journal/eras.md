@@ -62,4 +62,4 @@ After a refounding a view's version takes 8 bytes in a message instead of 1. In 
 
 Unknown nodes that are a majority of an old list serve that generation, to clients with the old name or none, until they reach a survivor. They then stop within a second. If they reach none, that is [W1](w01-one-sided-status.md). Its proof was checked again and stands: the survivors get the same messages whether the others are destroyed or cut off. What the eras add is that the end of such a split is settled, since the later era wins even if each side has given the other up.
 
-A survivor may hear from a returning node that the old root had removed the refounder, before it hears of the era. It then refuses the refounder, so the census never completes and nothing is given up. A real refounder should then exit as removed, and the operator starts again. The simulator has no handshakes, so it stalls there, in about one seed of 3,000 (21988 and 22849, when this was written).
+A survivor may hear from a returning node that the old root had removed the refounder, before it hears of the era. The refounder [then exits](s49-a-removed-refounder.md), nothing is given up, and the operator starts again.

@@ -46,6 +46,10 @@ type disaster struct {
 	away []*node
 	// generations has that of each ensemble before the loss.
 	generations map[quorum.EnsembleID]uint32
+	// struck is all that the root had decided by the loss.
+	struck *meta.State
+	// leftOut has the nodes that count as lost only because a new root has never heard of them.
+	leftOut nodeSet
 }
 
 // stopExcluded does what each node does for itself once a second.
@@ -54,7 +58,35 @@ func (d *disaster) stopExcluded() {
 		d.note(n, "excluded node stops")
 		n.destroy()
 	}
+	for _, n := range d.nodesWhere(d.isTurnedAway) {
+		d.note(n, "survivor turns out to have been removed")
+		n.destroy()
+		d.forgetAbandonedEra()
+	}
 	d.after(time.Second, d.stopExcluded)
+}
+
+// isTurnedAway reports whether the transport's handshake would stop a node that has entered a new era. Another
+// survivor may first have heard, from a node that has returned, that the old root had removed it.
+func (d *disaster) isTurnedAway(n *node) bool {
+	return n.awake() && n.meta.AwaitsCensus() && slices.ContainsFunc(d.nodesWhere((*node).awake), func(o *node) bool {
+		rec := o.meta.Node(n.id)
+		return rec != nil && rec.State == meta.Removed && !n.meta.MayBeOfEarlierEra(o.id)
+	})
+}
+
+// forgetAbandonedEra has the operator begin again if no node is left that has heard of the new root.
+func (d *disaster) forgetAbandonedEra() {
+	left := d.nodesWhere(func(n *node) bool { return !n.gone && n.meta != nil })
+	if slices.ContainsFunc(left, func(n *node) bool { return n.meta.Era() == d.latest.Era() }) {
+		return
+	}
+	d.note(nil, "new root is abandoned")
+	d.latest = d.struck
+	for _, n := range left {
+		d.latest, _ = d.latest.Merge(n.meta.Since(0))
+		n.lost = n.lost && !d.leftOut.has(n)
+	}
 }
 
 // trade runs clients for as long as story does.
@@ -85,7 +117,7 @@ func (d *disaster) strike() {
 		d.drop(func(p *packet, _ *ensemble.Message) bool { return spared.has(p.from) != spared.has(p.to) })
 		d.pass(d.leases(pick(d.rand, 0.0, 4, 20)))
 	})
-	d.generations = map[quorum.EnsembleID]uint32{}
+	d.generations, d.struck, d.leftOut = map[quorum.EnsembleID]uint32{}, d.latest, 0
 	for e := range d.latest.Ensembles() {
 		d.generations[e.ID] = e.View.Generation
 	}
@@ -163,7 +195,9 @@ func (d *disaster) attend() {
 		return
 	}
 	for _, n := range d.nodes {
-		n.lost = n.lost || len(n.disk.synced) > 0 && asked.meta.Excludes(n.id)
+		if !n.lost && len(n.disk.synced) > 0 && asked.meta.Excludes(n.id) {
+			n.lost, d.leftOut = true, d.leftOut.with(n)
+		}
 	}
 	for _, n := range slices.Clone(d.away) {
 		if asked.meta.Excludes(n.id) && d.chance(0.2) {

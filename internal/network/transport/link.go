@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/tcp"
-	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 // queueBytes bounds what waits on each lane of a link. An empty queue takes any payload.
@@ -140,7 +139,7 @@ func (l *link) connect(ctx context.Context) {
 	if v := welcome; errors.As(err, &v) {
 		pause, kind = refusedPause, v
 	}
-	if kind == removed && l.t.cfg.Refused != nil && !l.mayBeOfEarlierEra() {
+	if kind == removed && l.t.cfg.Refused != nil && !l.t.cfg.Meta().MayBeOfEarlierEra(l.peer) {
 		l.t.refused.Do(func() { l.t.cfg.Refused(fmt.Errorf("node %v says that %w", l.peer, err)) })
 	}
 	// A newcomer whose record has yet to get there is in that era already.
@@ -219,11 +218,4 @@ func (l *link) name() string {
 		return n.Name
 	}
 	return l.peer.String()
-}
-
-// mayBeOfEarlierEra reports whether the peer may go by the decisions of a root that has since been given up.
-func (l *link) mayBeOfEarlierEra() bool {
-	state := l.t.cfg.Meta()
-	n := state.Node(l.peer)
-	return state.Era() > 0 && (n == nil || n.State >= meta.Lost)
 }

@@ -58,3 +58,9 @@ func (s *State) Excludes(id quorum.NodeID) bool {
 	n := s.Node(id)
 	return n == nil || n.PeerAddr == nowhere
 }
+
+// MayBeOfEarlierEra reports whether a node may go by the decisions of a root that has since been given up, though no census waits for it.
+func (s *State) MayBeOfEarlierEra(id quorum.NodeID) bool {
+	n := s.Node(id)
+	return s.Era() > 0 && (n == nil || n.State >= Lost)
+}

@@ -12,4 +12,4 @@
 
 **Cost.** After a loss, an outage elsewhere must be mended before the slots open.
 
-**What remains.** An ensemble that is still being founded does not count, so the others open without it, and the command then fails and says so. No silence counts while a node of 0.3.0 runs, since it cannot answer the question.
+**What remains.** An ensemble that is still being founded does not count, so the others open without it, and the command then fails and says so. At first no silence counted while a node of 0.3.0 ran. [That is now a refusal](w30-lost-decisions.md#beside-nodes-of-030).

@@ -20,4 +20,22 @@ A commit that a survivor has is only shown as evidence. It may have been on that
 
 **Cost.** Until the verdict those keys serve nobody. Whatever waits for an ensemble's older marks, as `SCAN` does, waits for these too. We left that so, since the request may have been acknowledged.
 
-**What remains.** A part does not name the request's other slots, so the verdict rests on the operator's records, and a wrong one tears the request. A home that runs 0.3.0 still answers "apply". A backup before the verdict [is now refused](w73-backup-before-the-verdicts.md).
+**What remains.** A part does not name the request's other slots, so the verdict rests on the operator's records, and a wrong one tears the request. A backup before the verdict [is now refused](w73-backup-before-the-verdicts.md).
+
+## Beside nodes of 0.3.0
+
+An independent test of recovery showed that one such node, even a drained one, undid these guards. A home that ran 0.3.0 still answered "apply". A backup through it said "Saved", and after the restore up to 31 confirmed seats were sold again. `tutti open` passed, and a verdict failed with a bare 404. Each guard had taken "cannot answer" for "has none".
+
+**Fix.** No data is given up while a node of 0.3.0 runs, or is recorded among those that would found the ensembles again. The same commit requires cluster version 2, as `upgrade finalize` does, so none can join or come back. The command says so before it asks for `--yes`.
+
+A loss that 0.3.0 has itself accepted can still meet the new commands. So they send no step of a recovery through an old node, and `open` and `resolve` refuse, by name, beside one that may lead an ensemble. A cut says whether all its nodes were searched. The backup command takes one that was not only if it had seen the cluster open beforehand.
+
+| Other options | |
+|---|---|
+| Only refuse beside an old node | A replacement could join with 0.3.0, or a node go back to it, before the verdicts. |
+| Have a part ignore "apply" from an old home | The part's own leader may be old too. |
+| Refuse every backup beside an old node after a loss | A cluster that lost data a year ago would have no backups during its upgrade. |
+
+**Tests.** `root.TestNoNodeOfTheFirstVersionTakesPartAfterALoss`, `admin.TestNoStepOfARecoveryGoesThroughAnOldNode` and `admin.TestACutThatNobodyHasClearedIsTakenOnlyFromAnOpenCluster`.
+
+**Cost.** Giving up data ends the way back to 0.3.0, and a disaster during the roll means finishing the roll first. A recovery by 0.3.0's own command, on its own nodes, has that release's bugs.

@@ -17,4 +17,4 @@
 
 **Tests.** `operate.TestALateCopyOfACommandUndoesNoLaterOne` and `admin.TestALateRequestDeclaresNoLaterHolderOfTheNameLost`.
 
-**Cost.** A command that changes nothing now takes a commit, and those that are sent at once take turns. Nodes of 0.3.0 pass the revision on, but the command line and the root's leader must both be newer. A command that has timed out can still take effect until the next one.
+**Cost.** A command that changes nothing now takes a commit, and those that are sent at once take turns. Nodes of 0.3.0 pass the revision on, but the command line and the root's leader must both be newer. A command that had timed out could still take effect until the next one, so [requests now lapse](w82-requests-that-lapse.md).

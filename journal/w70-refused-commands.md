@@ -10,4 +10,4 @@
 
 **Tests.** `operate.TestARefusalShutsOutTheCopiesThatWentUnanswered` and `operate.TestLateCopiesOfOpenAndFinalizeAreShutOut`.
 
-**Cost.** One commit, in that case only. The command line and the root's leader must be newer than 0.3.0. A command that has timed out can still take effect until the next one that succeeds.
+**Cost.** One commit, in that case only. The command line and the root's leader must be newer than 0.3.0. Commands that time out, and `recover --lost`, took [another fix](w82-requests-that-lapse.md).

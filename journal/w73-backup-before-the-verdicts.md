@@ -16,4 +16,4 @@
 
 **Tests.** `e2e.TestRequestsThatLostTheirDecisionsWaitForTheOperator` and `admin.TestACutIsTriedAgainUnlessItsKeysWereSearchedSinceTheLoss`.
 
-**Cost.** There is no backup until the verdicts are given, and one that follows exits. After a loss, each cut lists a node's unsettled requests under its lock, which we have not timed. Nodes of 0.3.0 neither search nor check.
+**Cost.** There is no backup until the verdicts are given, and one that follows exits. After a loss, each cut lists a node's unsettled requests under its lock, which we have not timed. Nodes of 0.3.0 neither search nor check, which took [a second fix](w30-lost-decisions.md#beside-nodes-of-030).

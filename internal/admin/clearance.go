@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -30,7 +32,30 @@ func clearanceOf(n *node.Node) *clearance {
 	return c
 }
 
+// unsearched reports whether a node has pinned keys without a clearance, as one of release 0.3 does.
+func (p *cutPart) unsearched() bool { return p.err == nil && len(p.Pinned) > 0 && p.Clearance == nil }
+
+// checkCleared is the backup command's own check, since the coordinator may run release 0.3 too. After a loss, it takes a cut that
+// is not cleared only if it had seen the cluster open beforehand. Nothing is opened while a request waits for its verdict.
+func (t *Transfer) checkCleared(ctx context.Context, made *madeCut) error {
+	if t.Generation == 0 || made.Cleared || t.seenOpen {
+		return nil
+	}
+	status, err := t.client.Status(ctx, false)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(status.Unavailable, func(o *Outage) bool { return o.Reason == Closed }) {
+		return rpc.Refuse("%v: restart every node on this release first", errUncleared)
+	}
+	t.seenOpen = status.Available && status.Address.Name.Generation == t.Generation
+	return errUncleared
+}
+
+var errUncleared = errors.New("data has been given up, and a node of release 0.3 cannot tell whether requests across slots wait for `tutti resolve`")
+
 // checkResolved fails if the keys that a node has pinned, for a cut of the given generation, may wait for a verdict.
+// A node that is unsearched is left to checkCleared.
 func (p *cutPart) checkResolved(generation uint32) error {
 	c := p.Clearance
 	unsearched := func(id quorum.EnsembleID) bool {

@@ -37,6 +37,8 @@ type Client struct {
 	seen meta.Revision
 	// adrift says that a copy of the latest command was sent, and neither confirmed nor refused.
 	adrift bool
+	// unanswered is the deadline of the last change that was sent, and got no answer at all.
+	unanswered time.Time
 	// credentials are those that caller was made from.
 	credentials auth.Client
 	// series is zero unless the client is a Follower's: see cutClaim.
@@ -83,7 +85,7 @@ func (c *Client) Init(ctx context.Context, req InitRequest) (result InitResult, 
 // MarkLost tells the cluster that nodes' disks are gone for good. It needs no root. It marks none
 // unless all may be marked, and sure says that the operator has seen to it that their machines are off.
 func (c *Client) MarkLost(ctx context.Context, nodes []string, sure bool) error {
-	return retry(ctx, func() error {
+	return c.withoutRoot(ctx, func() error {
 		status, err := c.oneSide(ctx, false)
 		if err != nil {
 			return err
@@ -107,7 +109,7 @@ func (c *Client) MarkLost(ctx context.Context, nodes []string, sure bool) error 
 
 // RefoundRoot founds the root again from its survivors, if it has lost most of its disks.
 func (c *Client) RefoundRoot(ctx context.Context, keepPasswords bool) error {
-	return retry(ctx, func() error { return c.call(ctx, refoundPath, refoundRequest{keepPasswords}, nil) })
+	return c.withoutRoot(ctx, func() error { return c.call(ctx, refoundPath, refoundRequest{keepPasswords}, nil) })
 }
 
 // Plan returns what remains of the plan. It keeps trying until ctx ends.
@@ -173,15 +175,49 @@ func (c *Client) call(ctx context.Context, path string, in, out any) error {
 		ctx, giveUp = context.WithCancelCause(ctx)
 		go cancelIfSilent(ctx, giveUp, c.caller, c.addrs[0])
 	}
-	err := c.caller.Call(ctx, c.addrs[0].HTTP(), path, in, out)
+	err := c.send(ctx, path, in, out)
 	if c.overruled(ctx, err) {
-		err = c.caller.Call(ctx, c.addrs[0].HTTP(), path, in, out)
+		err = c.send(ctx, path, in, out)
 	}
 	if err != nil {
-		c.adrift = c.adrift || path == commandPath && !rpc.Refused(err)
 		c.passOver()
 	}
 	return err
+}
+
+// send calls the node in use. A request that changes the cluster lapses there before ctx's deadline.
+func (c *Client) send(ctx context.Context, path string, in, out any) error {
+	at := c.addrs[0]
+	if !changesCluster(in) && path != unresolvedPath {
+		return c.caller.Call(ctx, at.HTTP(), path, in, out)
+	}
+	query, err := deadlineAt(ctx, c.caller, at.HTTP(), clockPath)
+	switch old := isUnknownPath(err); {
+	case old && dealsWithLoss(path, in):
+		return refuseOldRelease(at.String())
+	case err != nil && !old:
+		return err
+	}
+	err = c.caller.Call(ctx, at.HTTP(), path+query, in, out)
+	c.adrift = c.adrift || err != nil && !rpc.Refused(err)
+	if _, answered := errors.AsType[*rpc.Error](err); err != nil && !answered {
+		c.unanswered, _ = ctx.Deadline()
+	}
+	return err
+}
+
+func changesCluster(request any) bool {
+	switch request.(type) {
+	case Command, UserChange, lostRequest, refoundRequest, resolveRequest:
+		return true
+	}
+	return false
+}
+
+// dealsWithLoss reports whether a request depends on checks that a node of release 0.3 would leave out.
+func dealsWithLoss(path string, request any) bool {
+	c, _ := request.(Command)
+	return path == refoundPath || path == unresolvedPath || c.Verb == AcceptLoss || c.Verb == Open && c.Generation != 0
 }
 
 // learn adds a node to those that may be asked.

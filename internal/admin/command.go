@@ -275,7 +275,7 @@ func (s *Server) petition(ctx context.Context, p petition) (*meta.State, error) 
 	var cause error
 	for attempt := 0; ; attempt++ {
 		try, cancel := context.WithTimeout(ctx, decideTimeout)
-		err := s.peers().Call(try, s.guessRoot(attempt).PeerAddr, peerCommandPath, p, &decided)
+		err := p.send(try, s.peers(), s.guessRoot(attempt).PeerAddr, &decided)
 		cancel()
 		if err == nil {
 			break
@@ -298,6 +298,17 @@ func (s *Server) petition(ctx context.Context, p petition) (*meta.State, error) 
 	return n.Meta(), nil
 }
 
+// send passes an operator's deadline on, since the root's leader may be paused too.
+func (p petition) send(ctx context.Context, caller rpc.Caller, to string, decided *meta.Revision) (err error) {
+	var query string
+	if p.Join == nil && p.Command.Verb != catchUp {
+		if query, err = deadlineAt(ctx, caller, to, peerClockPath); err != nil {
+			return err
+		}
+	}
+	return caller.Call(ctx, to, peerCommandPath+query, p, decided)
+}
+
 // guessRoot alternates between the likeliest leader and any other of the root's peers.
 func (s *Server) guessRoot(attempt int) *meta.Node {
 	n := s.node.Load()
@@ -318,6 +329,9 @@ func (s *Server) decide(ctx context.Context, p petition) (meta.Revision, error) 
 		command = p.Caller.Gives(command)
 	}
 	err := n.Command(ctx, func(state *meta.State) ([]meta.Record, error) {
+		if err := checkDeadline(ctx); err != nil {
+			return nil, err
+		}
 		records, err := command(state)
 		return records, asRefusal(err)
 	})

@@ -56,7 +56,10 @@ func (t *Transfer) makeCut(ctx context.Context, path string) (*madeCut, error) {
 				t.hold(ctx, made, 0, 0).Release()
 				return nil, err
 			}
-			return made, nil
+			if err = t.checkCleared(ctx, made); err == nil {
+				return made, nil
+			}
+			t.hold(ctx, made, 0, 0).Release()
 		}
 		// The pause is random, since two backups that ask in step refuse each other.
 		if rpc.Refused(err) || time.Now().After(giveUp) || !wait.For(ctx, pause/2+rand.N(pause)) {

@@ -59,6 +59,8 @@ type madeCut struct {
 	Version compat.Version `json:"cluster_version"`
 	// Generation is the latest of the nodes' cutResults.
 	Generation uint32 `json:"generation,omitzero"`
+	// Cleared says that every node with keys in the cut has given a clearance, and that the coordinator has checked those.
+	Cleared bool `json:"cleared,omitzero"`
 }
 
 // cutter makes one cut at a time for admins, and one for others.
@@ -303,6 +305,7 @@ func (c *cutting) collect(instant mono.Time, wall kv.Wall) (*madeCut, error) {
 				return nil, err
 			}
 		}
+		made.Cleared = !slices.ContainsFunc(c.parts, (*cutPart).unsearched)
 		return made, nil
 	}
 	if leaders := c.node.Routes().Leaders; missing < len(leaders) {

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -35,6 +37,18 @@ func (c *Client) makeFinal(ctx context.Context, refusal error) error {
 		return fmt.Errorf("%w; but a node that did not answer may have a copy of the command, which could not be called off: %v", refusal, err)
 	}
 	return refusal
+}
+
+// withoutRoot is retry for a change that one node makes by itself. No commit can shut out an unanswered copy of that, so a
+// failure is reported only once every copy has lapsed. Even so, a node may have acted on one just before it fell silent.
+func (c *Client) withoutRoot(ctx context.Context, try func() error) error {
+	c.unanswered = time.Time{}
+	err := retry(ctx, try)
+	if err == nil || c.unanswered.IsZero() {
+		return err
+	}
+	wait.For(ctx, time.Until(c.unanswered))
+	return fmt.Errorf("%w; but a node that did not answer may have carried the command out first, which `tutti status` will show once that node is back", err)
 }
 
 // fence has a decision write the root's own record again, even if it changes nothing. Little else writes that

@@ -70,8 +70,8 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, 
 		}
 	}
 	for _, owner := range owners {
-		if ctx.Err() != nil {
-			return done, ctx.Err()
+		if err := checkDeadline(ctx); err != nil {
+			return done, err
 		}
 		s.cfg.Log.Warn("an operator has declared a node lost", "name", owner.Name, "id", owner.ID)
 		if err := n.MarkLost(ctx, owner.ID); err != nil {
@@ -144,6 +144,9 @@ func (s *Server) awaitLostRecorded(ctx context.Context) (spared quorum.List, err
 	defer cancel()
 	n := s.node.Load()
 	a := assess(n.Meta(), s.gather(ctx, n.Meta().Nodes()))
+	if err := a.CheckReleasesForLoss(); err != nil {
+		return nil, err
+	}
 	unrecorded := func(record *meta.Node) bool { return a.lost[record.ID] && record.State < meta.Lost }
 	for slices.ContainsFunc(n.Meta().Nodes(), unrecorded) {
 		if !wait.For(ctx, 50*time.Millisecond) {

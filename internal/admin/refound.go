@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -32,7 +31,7 @@ func (s *Server) refoundRoot(ctx context.Context, req refoundRequest) (done stru
 	reports := s.gather(ctx, n.Meta().Nodes())
 	a := assess(n.Meta(), reports)
 	members, err := a.refounders()
-	switch tooOld := a.CheckReleasesForRefounding(); {
+	switch tooOld := a.CheckReleasesForLoss(); {
 	case len(members) == 0:
 		return done, err
 	case tooOld != nil:
@@ -40,18 +39,25 @@ func (s *Server) refoundRoot(ctx context.Context, req refoundRequest) (done stru
 	case members[0] != n.Self():
 		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 		defer cancel()
-		return done, s.peers().Call(ctx, n.Meta().Node(members[0]).PeerAddr, peerRefoundPath, req, nil)
+		to := n.Meta().Node(members[0]).PeerAddr
+		query, err := deadlineAt(ctx, s.peers(), to, peerClockPath)
+		if err != nil {
+			return done, err
+		}
+		return done, s.peers().Call(ctx, to, peerRefoundPath+query, req, nil)
+	}
+	if err := checkDeadline(ctx); err != nil {
+		return done, err
 	}
 	s.cfg.Log.Warn("founding the root again, at an operator's command", "members", names(n.Meta(), members))
 	return done, n.RefoundRoot(ctx, root.Refounding{Members: members, Held: heldIn(reports), KeepPasswords: req.KeepPasswords})
 }
 
-// CheckReleasesForRefounding refuses if a running node has a release that would go on believing the old root.
-func (s *Status) CheckReleasesForRefounding() error {
+// CheckReleasesForLoss refuses if a running node has a release that would go on believing an old root, or take a lost decision for a commit.
+func (s *Status) CheckReleasesForLoss() error {
 	for _, n := range s.Nodes {
 		if n.Up && n.ClusterVersions.Newest < compat.Second {
-			return rpc.Refuse("nothing has changed, because node %s runs a release before 0.4, which cannot safely replace a lost root: "+
-				"restart every node that is left on this release first", n.Name)
+			return refuseOldRelease(n.Name)
 		}
 	}
 	return nil

@@ -24,7 +24,7 @@ func ruins(recorded, held quorum.View) (*meta.State, map[quorum.NodeID]*report) 
 	}
 	reports := map[quorum.NodeID]*report{}
 	for id := quorum.NodeID(1); id <= 6; id++ {
-		if records = append(records, &meta.Node{ID: id, Name: fmt.Sprint("n", uint64(id)), Versions: compat.FirstStanding}); id > 3 {
+		if records = append(records, &meta.Node{ID: id, Name: fmt.Sprint("n", uint64(id)), Versions: compat.Standing{Range: compat.Release}}); id > 3 {
 			reports[id] = &report{ID: id, Lost: quorum.List{1, 2, 3}}
 		}
 	}
@@ -129,11 +129,11 @@ func TestNoRootIsFoundedAgainBesideAnEarlierRelease(t *testing.T) {
 	for _, r := range reports {
 		r.Versions.Range = compat.Release
 	}
-	if err := assess(state, reports).CheckReleasesForRefounding(); err != nil {
+	if err := assess(state, reports).CheckReleasesForLoss(); err != nil {
 		t.Error(err)
 	}
 	reports[5].Versions = compat.FirstStanding
-	if assess(state, reports).CheckReleasesForRefounding() == nil {
+	if assess(state, reports).CheckReleasesForLoss() == nil {
 		t.Error("a node of 0.3.0 may take part")
 	}
 }

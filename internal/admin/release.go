@@ -25,8 +25,19 @@ func checkRelease(ctx context.Context, caller rpc.Caller, at address.Address) er
 	switch answer, answered := errors.AsType[*rpc.Error](err); {
 	case answered && answer.Code == http.StatusMethodNotAllowed:
 		return nil
-	case answered && answer.Code == http.StatusNotFound:
+	case isUnknownPath(err):
 		return fmt.Errorf("node %s %w", at, errUnversioned)
 	}
 	return fmt.Errorf("cannot tell which release node %s runs: %v", at, err)
+}
+
+func refuseOldRelease(node string) error {
+	return rpc.Refuse("nothing has changed, because node %s runs a release before 0.4, which cannot safely recover from a loss of data: "+
+		"restart every node that is left on this release first", node)
+}
+
+// isUnknownPath reports whether a node has answered that its release has no such call.
+func isUnknownPath(err error) bool {
+	answer, answered := errors.AsType[*rpc.Error](err)
+	return answered && answer.Code == http.StatusNotFound
 }

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -67,8 +66,6 @@ type inquest struct {
 	ensembles int
 	leaders   map[quorum.EnsembleID]*meta.Node
 	doubts    []participant.Doubt
-	// outdated is set if a node does not know the question, as in release 0.3.
-	outdated atomic.Bool
 }
 
 func (s resolver) inquire(ctx context.Context) (*inquest, error) {
@@ -78,6 +75,7 @@ func (s resolver) inquire(ctx context.Context) (*inquest, error) {
 	}
 	q := &inquest{state: state, ensembles: state.Cluster.Ensembles, leaders: map[quorum.EnsembleID]*meta.Node{}}
 	var mu sync.Mutex
+	var outdated atomic.Pointer[meta.Node]
 	add := func(n *meta.Node, own ownDoubts) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -94,13 +92,16 @@ func (s resolver) inquire(ctx context.Context) (*inquest, error) {
 		var own ownDoubts
 		if err := s.peers().Call(ctx, n.PeerAddr, peerDoubtsPath, nil, &own); err == nil {
 			add(n, own)
-		} else if answer, ok := errors.AsType[*rpc.Error](err); ok && answer.Code == http.StatusNotFound {
-			q.outdated.Store(true)
+		} else if isUnknownPath(err) {
+			outdated.Store(n)
 		}
 	})
 	own, _ := s.own(nil)
 	add(s.cfg.Self, own)
 	q.doubts = participant.Gather(q.doubts)
+	if n := outdated.Load(); n != nil && len(q.leaders) < q.ensembles {
+		return q, refuseOldRelease(n.Name)
+	}
 	return q, nil
 }
 
@@ -152,7 +153,6 @@ func (s resolver) store(ctx context.Context, v participant.Verdict) (done struct
 
 // silence fails if there is something to open, and an ensemble has not answered. One that is being founded does not
 // count: it may wait long for a survivor, and stays closed meanwhile. The root refuses by itself while it awaits a census.
-// Nor does it fail while a node is outdated, which would keep the cluster closed until the end of an upgrade.
 func (q *inquest) silence() error {
 	closed, unheard := false, 0
 	for e := range q.state.Ensembles() {
@@ -163,7 +163,7 @@ func (q *inquest) silence() error {
 			}
 		}
 	}
-	if !closed || unheard == 0 || q.state.AwaitsCensus() || q.outdated.Load() {
+	if !closed || unheard == 0 || q.state.AwaitsCensus() {
 		return nil
 	}
 	// It is no refusal, so that the client outlasts an election.

@@ -117,6 +117,9 @@ func (s *Server) Handler() http.Handler {
 	handle := func(pattern string, role auth.Role, h http.Handler) {
 		mux.Handle(pattern, s.require(role, http.MaxBytesHandler(h, largestRequest[role])))
 	}
+	change := func(path string, h http.Handler) {
+		handle("POST "+path, auth.Admin, s.asMember(withDeadline(s.pins.readClock, h)))
+	}
 	handle("GET "+healthPath, auth.None, rpc.Get(s.health))
 	handle("GET /readyz", auth.None, s.asMember(rpc.Get(s.ready)))
 	handle("GET /metrics", auth.Read, s.metrics())
@@ -124,16 +127,17 @@ func (s *Server) Handler() http.Handler {
 	handle("GET "+statusPath, auth.Read, s.asMember(rpc.Get(s.status)))
 	handle("GET "+identityPath, auth.Read, s.asMember(rpc.Get(s.identity)))
 	handle("GET "+planPath, auth.Read, s.asMember(rpc.Get(s.plan)))
+	handle("GET "+clockPath, auth.Read, s.asMember(rpc.Get(s.pins.readClock)))
 	handle("POST "+okToStopPath, auth.Read, s.asMember(rpc.Post(s.okToStop)))
 	handle("POST "+initPath, auth.Admin, audited(s.cfg.Log, s.cfg.Init))
-	handle("POST "+commandPath, auth.Admin, s.asMember(audited(s.cfg.Log, s.command)))
-	handle("POST "+lostPath, auth.Admin, s.asMember(audited(s.cfg.Log, s.markLost)))
-	handle("POST "+refoundPath, auth.Admin, s.asMember(audited(s.cfg.Log, s.refoundRoot)))
+	change(commandPath, audited(s.cfg.Log, s.command))
+	change(lostPath, audited(s.cfg.Log, s.markLost))
+	change(refoundPath, audited(s.cfg.Log, s.refoundRoot))
 	handle("GET "+unresolvedPath, auth.Admin, s.asMember(rpc.Get(resolver{s}.list)))
-	handle("POST "+unresolvedPath, auth.Admin, s.asMember(audited(s.cfg.Log, resolver{s}.resolve)))
+	change(unresolvedPath, audited(s.cfg.Log, resolver{s}.resolve))
 	handle("GET "+usersPath, auth.Read, s.asMember(rpc.Get(s.users)))
 	handle("GET "+latestUsersPath, auth.Admin, s.asMember(rpc.Get(s.latestUsers)))
-	handle("POST "+usersPath, auth.Admin, s.asMember(audited(s.cfg.Log, s.changeUser)))
+	change(usersPath, audited(s.cfg.Log, s.changeUser))
 	handle("GET "+leadersPath, auth.Read, s.asMember(rpc.Get(s.leaders)))
 	handle("GET "+exportPath, auth.Read, rpc.Within(s.cluster, http.HandlerFunc(s.pins.export)))
 	handle("GET "+changesPath, auth.Read, rpc.Within(s.cluster, http.HandlerFunc(s.pins.exportChanges)))
@@ -170,7 +174,7 @@ func (s *Server) PeerHandler() http.Handler {
 	mux.Handle("GET "+peerClockPath, rpc.Get(s.pins.readClock))
 	mux.Handle("POST "+peerOrderPath, rpc.Post(s.pins.order))
 	mux.Handle("POST "+peerDropCutPath, rpc.Post(s.pins.drop))
-	return s.asMember(s.unlessMistaken(mux))
+	return s.asMember(s.unlessMistaken(withDeadline(s.pins.readClock, mux)))
 }
 
 // peers calls the members of this node's cluster, and nobody else.

@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// stoppedClock moves only when a test says so.
+type stoppedClock struct{ now, boot atomic.Int64 }
+
+func (c *stoppedClock) read(*http.Request) (clockReading, error) {
+	return clockReading{mono.Time(c.now.Load()), quorum.Boot(c.boot.Load())}, nil
+}
+
+// node returns the address of one that has this clock, and handles petitions.
+func (c *stoppedClock) node(t *testing.T, handle func(context.Context, petition) error) string {
+	mux := http.NewServeMux()
+	mux.Handle(peerClockPath, rpc.Get(c.read))
+	mux.Handle(peerCommandPath, rpc.Post(func(ctx context.Context, p petition) (int, error) { return 0, handle(ctx, p) }))
+	return serving(t, withDeadline(c.read, mux).ServeHTTP).HTTP()
+}
+
+func TestARequestLapsesAtEveryNodeThatItIsPassedTo(t *testing.T) {
+	for what, c := range map[string]struct {
+		relayPauses, leaderPauses time.Duration
+		leaderRestarts            int64
+		lapses                    bool
+	}{
+		"short pauses":              {10 * time.Minute, 10 * time.Minute, 0, false},
+		"a long pause of the relay": {time.Hour, 0, 0, true},
+		"pauses that add up":        {30 * time.Minute, 30 * time.Minute, 0, true},
+		"a restart of the leader":   {0, 0, 1, true},
+	} {
+		var relaysClock, leadersClock stoppedClock
+		caller := rpc.NewCaller(nil)
+		leader := leadersClock.node(t, func(ctx context.Context, _ petition) error {
+			leadersClock.now.Add(int64(c.leaderPauses))
+			leadersClock.boot.Add(c.leaderRestarts)
+			return checkDeadline(ctx)
+		})
+		relay := relaysClock.node(t, func(ctx context.Context, p petition) error {
+			relaysClock.now.Add(int64(c.relayPauses))
+			return p.send(ctx, caller, leader, &p.Command.Seen)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		p := petition{Command: Command{Verb: Drain}}
+		err := p.send(ctx, caller, relay, &p.Command.Seen)
+		if cancel(); (err != nil) != c.lapses || err != nil && err.Error() != errLapsed.Error() {
+			t.Errorf("after %s, a request that had an hour gives %v", what, err)
+		}
+	}
+}

@@ -15,3 +15,5 @@ The cost is that a correction of the clocks which comes together with a loss is 
 A node that starts after the loss has no precedent, and follows the wrong majority (`TestKnownL10OutvotedClocksPrevailAfterALossAndARestart`). It cannot tell how long it was off. It sees two clocks that agree and one that is an hour behind, which is just what it would see if it had been off for an hour, the two had been put right, and the third had gone wrong. In that case the guarantees have it find the time. Release 0.2 stored lists of suspects, which refused the time in both cases. Such lists would narrow this gap at that price, and have not been rebuilt.
 
 No rule helps if all the remaining clocks are wrong alike, or most go wrong after the new fleet's first census. That is the same as a correction, which must be followed.
+
+So both cases are proved, given [the promise](../docs/guarantees.md) that a connected fleet finds the time when most of its clocks are right. Each has a twin history, with the same disks, readings and messages, in which that promise applies.

@@ -29,3 +29,5 @@ Release 0.3.0 ignores the file, and an echo that the log has passed says nothing
 **The cost.** A quarter to a third more time for a small commit, twice its bytes and twice the syncs. A large commit waits for one more sync. The file takes 512 KiB and a descriptor.
 
 **What remains.** If the frame and its echo are both lost within a second of a power cut, the disk is exactly what it was before that commit. No design can tell that from an old disk, which the protocol allows for.
+
+Nor can the protocol tell that too many disks are old. Say that a write was confirmed by peers A, B and C, that A's disk goes back to just before it, and that those of B and C are destroyed. A, D and E then hold exactly what they would if the write had never reached A, and so was never confirmed. In that history only two disks of five are bad, so the ensemble must serve once those are declared lost. It therefore serves in both.

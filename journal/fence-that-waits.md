@@ -12,7 +12,7 @@ One list served two needs. A write that is on its way must always be waited for,
 - A command waits for the launched writes of its keys, and of its slot unless their callers are seen to be there. That alone keeps the promise about hang-ups.
 - It also waits for the taken writes of its keys, wherever they are in a pipeline.
 - Its time does not run out meanwhile. A write that leaves hands on when the cluster last answered it, as turns already did within a connection. In a dead slot nobody is answered, so nobody gains time.
-- Only a write that is [stuck](fence-held-by-stuck-writes.md) in another's way is refused: its caller has gone or takes no replies, or it is a request across slots, or behind one, that has been told of an outage or has run for a second. Otherwise one sick slot or client would stop the healthy ones. Those who waited for it get 0.4 s at least.
+- Only a write that is [stuck](fence-held-by-stuck-writes.md) in another's way is refused. Its caller takes no replies, or it shares a slot with its connection's request across slots which has been told of an outage, has run for a second, or names an ensemble that has just let a command time out. Otherwise one sick slot or client would stop the healthy ones.
 
 ## Why some taken writes are still passed
 
@@ -51,6 +51,14 @@ Five nodes of 0.3.0 with 16 ensembles, three gateways and the load shared four c
 All but the last load were also run while their leader was stopped for 1.5 s. Nothing was refused, and about as many writes got `TIMEOUT` as with 0.3.0.
 
 A read of a key that is written deep in another's pipeline now takes as long as that pipeline needs to get there, which can be seconds.
+
+Wide loads of writes are where both fences cost most, since each write takes one lock for the whole gateway several times. With 100 pipelines of 400 `SET`s of random keys, 0.3.0 served 156,100 a second, the first fence 69,000, and this one 48,800.
+
+## Three mistakes on the way
+
+- Each waiting command had its own timer for clearing its way. With 100 pipelines of `SET` and `DEL` over all slots, those timers took a third of the processor and most of the lock. Only 19,700 commands a second were served, and thousands failed. One sweep for all gives 44,300, and none fails.
+- Those who had waited for a stuck write were given 0.4 s to spare. In an outage they handed that on to each other, and answers took up to 2.6 s. Now time comes only from an answer.
+- A write whose caller had hung up was passed at once. But it might be behind a command that was itself waiting at the fence, and then it had no time to hand on, so its waiters failed on a healthy cluster. The simulator found that in one seed of 5,000. Such a write now fails in its turn.
 
 ## The simulation
 

@@ -117,7 +117,7 @@ func (g *gateway) takeIn(from *connection) {
 	g.moment++
 	p.entered, p.enteredAt = g.now, g.moment
 	p.ticket = g.fence.Enter(admission.Arrival{Uses: p.uses, From: &from.Connection, Now: g.instant(g.now), OnlyReads: p.onlyReads,
-		Stuck: func() bool { return from.gone || from.deaf > 0 }})
+		Stuck: func() (bool, mono.Time) { return from.deaf > 0, g.instant(g.now) }})
 	g.say(nil, "%v is taken in at stage %d", p, p.ticket.Stage())
 	slots, order := p.uses.Slots(), &from.order
 	if last := order.Last(slots[0]); last != nil && len(slots) == 1 && len(last.Holder.turns) == 1 {
@@ -146,7 +146,7 @@ func (g *gateway) advance(c *convoy) {
 		left := first.doubt.Left(g.instant(g.now), max(first.entered, c.answered)+answerWithin-g.now)
 		switch stage := first.ticket.Stage(); {
 		case left <= 0 || stage == admission.Passed || first.isWrite() && c.from.gone:
-			g.require(stage != admission.Passed || c.from.gone || c.from.wasDeaf, "%v is refused, though its caller is waiting", first)
+			g.require(stage != admission.Passed || c.from.wasDeaf, "%v is refused, though its caller is waiting", first)
 			g.answer(c, first.doubt.Conclude(admission.Barred))
 			continue
 		case stage == admission.Waiting:
@@ -173,25 +173,27 @@ func (g *gateway) advance(c *convoy) {
 
 func (g *gateway) awaitFence(c *convoy) {
 	first, woken := c.waiting[0], false
-	g.fence.Await(first.ticket, func() {
+	_, begins := g.fence.Await(first.ticket, func() {
 		g.require(!woken, "%v is woken twice", first)
 		woken, c.answered = true, max(c.answered, first.ticket.Answered().Sub(g.instant(0)))
 		g.advance(c)
 	})
-	var insist func()
-	insist = func() {
-		if woken {
-			return
-		}
-		g.require(first.ticket.Stage() == admission.Waiting, "%v was cleared and not woken", first)
-		g.require(g.now < first.entered+10*time.Minute, "%v waits for ever", first)
-		for _, freed := range g.fence.Insist(first.ticket, g.instant(g.now)) {
-			g.reach("command insists")
-			freed()
-		}
-		g.awake(g.upTo(max(g.trip, g.now-first.entered)), insist)
+	if begins {
+		g.insist()
 	}
-	g.awake(g.upTo(g.trip), insist)
+}
+
+func (g *gateway) insist() {
+	g.awake(g.upTo(100*time.Millisecond), func() {
+		wakes, again := g.fence.Insist(g.instant(g.now))
+		if again {
+			g.insist()
+		}
+		for _, wake := range wakes {
+			g.reach("command insists")
+			wake()
+		}
+	})
 }
 
 func (g *gateway) sendRun(c *convoy, startBy time.Duration) {

@@ -43,6 +43,8 @@ type Fence struct {
 	queues map[uint64]*queue
 	// latest is the last ticket's entered.
 	latest mono.Time
+	// awaited has the tickets for which Insist works, and some that have stopped Waiting. It is empty if no Insist is due.
+	awaited []*Ticket
 }
 
 // Connection is what a Fence knows of a client's.
@@ -63,8 +65,9 @@ type Arrival struct {
 	Now  mono.Time
 	// OnlyReads is set if no write has come together with it.
 	OnlyReads bool
-	// Stuck, unless nil, reports whether the write is known not to be getting on. It runs under the lock of the Fence.
-	Stuck func() bool
+	// Stuck, unless nil, reports whether the write is known not to be getting on, and if so a time as for Leave.
+	// It runs under the lock of the Fence.
+	Stuck func() (stuck bool, answered mono.Time)
 }
 
 // Enter takes a command in. Each Ticket that is not nil must Leave.
@@ -152,17 +155,6 @@ func (f *Fence) queueFor(u Use, c class) *queue {
 		f.busy[q.slot].Add(1)
 	}
 	return q
-}
-
-// Await reports whether a ticket is still Waiting. If so, wake replaces any earlier function.
-func (f *Fence) Await(t *Ticket, wake func()) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if t.Stage() != Waiting {
-		return false
-	}
-	t.wake = wake
-	return true
 }
 
 // Leave ends the stay of a command, which has applied or never will. The time is when the cluster last answered it,

@@ -18,12 +18,17 @@ func arriving(from *Connection, access Access, key string, after time.Duration) 
 	return a
 }
 
+func (f *Fence) insistFor(t *Ticket, now mono.Time) {
+	f.Await(t, func() {})
+	f.Insist(now)
+}
+
 func TestOnlyAWriteThatIsStuckIsPassed(t *testing.T) {
 	for stuck, waited := range map[bool]time.Duration{false: time.Hour, true: 5 * time.Millisecond} {
 		f, a := new(Fence), arriving(connected(), Writes, "k", 0)
-		a.Stuck = func() bool { return stuck }
+		a.Stuck = func() (bool, mono.Time) { return stuck, 0 }
 		write, read := f.Enter(a), f.Enter(arriving(connected(), Reads, "k", 0))
-		f.Insist(read, began.Add(waited))
+		f.insistFor(read, began.Add(waited))
 		if passes, launches := read.Stage() == Clear, write.Launch(); passes != stuck || launches == stuck {
 			t.Errorf("stuck=%t: the read passes=%t, and the write launches=%t", stuck, passes, launches)
 		}
@@ -62,10 +67,10 @@ func TestAScriptThatHasNotBeenSentHoldsUpOtherKeysOnlyForAWhile(t *testing.T) {
 	f := new(Fence)
 	script := f.Enter(arriving(connected(), WritesSlot, "k", 0))
 	read := f.Enter(arriving(connected(), Reads, "{k}2", 0))
-	if f.Insist(read, began.Add(Patience/2)); read.Stage() != Waiting {
+	if f.insistFor(read, began.Add(Patience/2)); read.Stage() != Waiting {
 		t.Error("the read does not wait")
 	}
-	if f.Insist(read, began.Add(2*Patience)); read.Stage() != Clear || !script.Launch() {
+	if f.insistFor(read, began.Add(2*Patience)); read.Stage() != Clear || !script.Launch() {
 		t.Error("both must go on")
 	}
 }
@@ -83,7 +88,20 @@ func TestACrowdOfWritersIsAskedOnlyForACommandThatHasWaited(t *testing.T) {
 	if read.Stage() != Waiting {
 		t.Fatal("the read passes callers who have not been asked")
 	}
-	if f.Insist(read, began.Add(10*time.Millisecond)); read.Stage() != Clear {
+	if f.insistFor(read, began.Add(10*time.Millisecond)); read.Stage() != Clear {
 		t.Error("the read still waits")
+	}
+}
+
+// Otherwise the commands that queue for a slot that is down would each take longer than the last.
+func TestACommandGainsTimeOnlyFromAnAnswerOfTheCluster(t *testing.T) {
+	f, a := new(Fence), arriving(connected(), Sets, "k", 0)
+	served := f.Enter(a)
+	a.Stuck = func() (bool, mono.Time) { return true, began.Add(time.Second) }
+	f.Enter(a)
+	read := f.Enter(arriving(connected(), Reads, "k", 0))
+	f.Leave(served, began)
+	if f.insistFor(read, began.Add(time.Minute)); read.Stage() != Clear || read.Answered() != began.Add(time.Second) {
+		t.Errorf("the read is at stage %d, and its time runs from %v", read.Stage(), read.Answered().Sub(began))
 	}
 }

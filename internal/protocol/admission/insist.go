@@ -2,7 +2,7 @@ package admission
 
 import (
 	"math"
-	"time"
+	"slices"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 )
@@ -39,10 +39,22 @@ func (f *Fence) callRoll(name uint64, now mono.Time, most int) {
 	q.presentAt = max(q.presentAt, now)
 }
 
-// Insist must be called from time to time for a command that is kept waiting. It takes out of its way the writes
+// Await reports whether a ticket is still Waiting. If so, wake is returned by the call that ends the wait.
+// If first is set, the caller must begin to Insist.
+func (f *Fence) Await(t *Ticket, wake func()) (waiting, first bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if t.Stage() != Waiting {
+		return false, false
+	}
+	t.wake, f.awaited = wake, append(f.awaited, t)
+	return true, len(f.awaited) == 1
+}
+
+// Insist must be called from time to time, for as long as it returns again. It takes out of the awaited commands' way the writes
 // of other keys whose clients are there, those whose Patience is up, and those that are stuck, which are Passed.
-func (f *Fence) Insist(t *Ticket, now mono.Time) (wakes []func()) {
-	queues := f.inTheWay(t, now)
+func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
+	queues, again := f.inTheWay(now)
 	for _, q := range queues {
 		if q.class == allInSlot {
 			f.callRoll(q.name, now, math.MaxInt)
@@ -52,7 +64,6 @@ func (f *Fence) Insist(t *Ticket, now mono.Time) (wakes []func()) {
 	defer f.mu.Unlock()
 	for _, q := range queues {
 		for _, write := range q.passStuck() {
-			write.answered = max(write.answered, now.Add(-Patience)) // This leaves those who waited for it some time.
 			if write.wake != nil {
 				wakes = append(wakes, write.wake)
 			}
@@ -63,21 +74,23 @@ func (f *Fence) Insist(t *Ticket, now mono.Time) (wakes []func()) {
 		}
 		wakes = f.release(q, wakes)
 	}
-	return wakes
+	return wakes, again
 }
 
-// inTheWay returns the queues in which a ticket waits. However many ask, each is returned only so often.
-func (f *Fence) inTheWay(t *Ticket, now mono.Time) (queues []*queue) {
-	const every = 2 * time.Millisecond
+// inTheWay returns the queues in which awaited tickets wait, and whether there are such tickets.
+func (f *Fence) inTheWay(now mono.Time) (queues []*queue, some bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for e := t.entries; e != nil; e = e.sibling {
-		if q := e.queue; e.list != nil && e.list != &q.taken && e.list != &q.launched && now.Sub(q.insistedAt) >= every {
-			q.insistedAt = now
-			queues = append(queues, q)
+	f.awaited = slices.DeleteFunc(f.awaited, func(t *Ticket) bool { return t.Stage() != Waiting })
+	for _, t := range f.awaited {
+		for e := t.entries; e != nil; e = e.sibling {
+			if q := e.queue; e.list != nil && e.list != &q.taken && e.list != &q.launched && q.insistedAt != now {
+				q.insistedAt = now
+				queues = append(queues, q)
+			}
 		}
 	}
-	return queues
+	return queues, len(f.awaited) > 0
 }
 
 // passStuck marks as Passed the stuck writes that somebody waits for, and returns them.
@@ -86,7 +99,11 @@ func (q *queue) passStuck() (passed []*Ticket) {
 		last := q.waits[kind].last
 		for e := q.awaitedBy(kind).first; e != nil && last != nil && e.at <= last.at; e = e.next {
 			w := e.ticket
-			if w.Stage() != Launched && w.stuck != nil && w.stuck() && w.pass() {
+			if w.Stage() == Launched || w.stuck == nil {
+				continue
+			}
+			if stuck, answered := w.stuck(); stuck && w.pass() {
+				w.answered = max(w.answered, answered)
 				passed = append(passed, w)
 			}
 		}

@@ -22,7 +22,7 @@ type Ticket struct {
 	// These are a write's.
 	from  *Connection
 	uses  Footprint
-	stuck func() bool
+	stuck func() (bool, mono.Time)
 }
 
 // Stage is how far a Ticket has got.

@@ -39,9 +39,6 @@ func (s *Sender) Connected(now mono.Time) bool {
 // Leave records that the client has hung up.
 func (s *Sender) Leave() { s.gone.Store(true) }
 
-// Gone reports whether the client is known, without asking, to have hung up.
-func (s *Sender) Gone() bool { return s.gone.Load() }
-
 // SeenAfter reports whether the client is known, without asking, to have been there later than t,
 // and is not known to have left since.
 func (s *Sender) SeenAfter(t mono.Time) bool {

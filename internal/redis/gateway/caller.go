@@ -36,7 +36,7 @@ type caller struct {
 	connection admission.Connection
 	// onlyReads is as in Expect.
 	onlyReads bool
-	spans     startedSpans
+	spans     stuckSpans
 
 	mu    sync.Mutex
 	order admission.Order[holder]

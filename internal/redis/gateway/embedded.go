@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,6 +71,12 @@ func (e *embedded) AwaitWrites(slot int, arrived time.Time) *wire.Error {
 type passage struct {
 	*caller
 	release func()
+}
+
+// Forward implements resp.Passage. A node does not say what else is in its input.
+func (p passage) Forward(commands []*resp.Forwarded) {
+	p.onlyReads = !slices.ContainsFunc(commands, func(f *resp.Forwarded) bool { return f.Writes })
+	p.caller.Forward(commands)
 }
 
 // Close implements resp.Passage.

@@ -51,16 +51,16 @@ func (c *caller) hungUpBy(by mono.Time) bool {
 }
 
 // enter takes in a command. If it is a write, stuck is as in admission.Arrival.
-func (c *caller) enter(uses admission.Footprint, now time.Time, stuck func() bool) *admission.Ticket {
+func (c *caller) enter(uses admission.Footprint, now time.Time, stuck func() (bool, mono.Time)) *admission.Ticket {
 	g := c.gateway
 	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), OnlyReads: c.onlyReads, Stuck: stuck})
 }
 
 // admit takes in a command, which must then be ended by reply or fail.
 func (c *caller) admit(f *resp.Forwarded, now time.Time) {
-	var stuck func() bool
+	var stuck func() (bool, mono.Time)
 	if f.Writes {
-		stuck = func() bool { return c.sender.Gone() || f.Deaf() || c.spans.areStuck(f.Uses) }
+		stuck = func() (bool, mono.Time) { return c.isStuck(f) }
 	}
 	f.Ticket = c.enter(f.Uses, now, stuck)
 }
@@ -88,27 +88,27 @@ func wakeAll(wakes []func()) {
 	}
 }
 
-// A command at the fence tries to clear its way at intervals that grow within these bounds.
-const soonestInsist, latestInsist = 5 * time.Millisecond, 100 * time.Millisecond
-
 // awaitFence calls then once the ticket has stopped waiting. The time is as for takeTurn.
 func (g *Gateway) awaitFence(t *admission.Ticket, then func(answered time.Time)) {
-	timer := g.insist(t, soonestInsist)
-	wake := func() {
-		timer.Stop()
-		then(g.pauses.timeOf(t.Answered()))
-	}
-	if !g.fence.Await(t, wake) {
+	wake := func() { then(g.pauses.timeOf(t.Answered())) }
+	switch waiting, first := g.fence.Await(t, wake); {
+	case !waiting:
 		wake()
+	case first:
+		time.AfterFunc(soonestInsist, g.insist)
 	}
 }
 
-func (g *Gateway) insist(t *admission.Ticket, after time.Duration) *time.Timer {
-	return time.AfterFunc(after, func() {
-		if wakeAll(g.fence.Insist(t, g.pauses.instant(time.Now()))); t.Stage() == admission.Waiting {
-			g.insist(t, min(after*3/2, latestInsist))
-		}
-	})
+// The pause between two calls of Insist is several times as long as the last took, within these bounds.
+const soonestInsist, latestInsist = 5 * time.Millisecond, 100 * time.Millisecond
+
+func (g *Gateway) insist() {
+	began := time.Now()
+	wakes, again := g.fence.Insist(g.pauses.instant(began))
+	if again {
+		time.AfterFunc(min(max(10*time.Since(began), soonestInsist), latestInsist), g.insist)
+	}
+	wakeAll(wakes)
 }
 
 // awaitTicket is for a command that has its connection to itself. It reports whether the way was clear by the deadline.

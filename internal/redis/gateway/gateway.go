@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/protocol/admission"
@@ -79,6 +80,8 @@ type Gateway struct {
 	fence     admission.Fence
 	sockets   *tcp.LocalSockets
 	sources   sources
+	// timedOutAt has for each ensemble the instant at which a line's time last ran out there, or zero if one has been answered since.
+	timedOutAt [slot.Count]atomic.Int64
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
 	// hasty is client.Relay.Hasty. A node's clients have short timeouts, and replies come in order, so there a command must

@@ -206,6 +206,9 @@ func (l *line) failHopeless(now time.Time) {
 		if f.Ticket.Stage() != admission.Passed && now.Before(l.deadline(f)) {
 			break
 		}
+		if f.Ticket.Stage() == admission.Clear && l.obstacle != nil && !errors.Is(l.obstacle, client.ErrBusy) {
+			l.caller.noteTimeout(l.turn.Slot, now)
+		}
 		l.fail(f, neverSent(f.Ticket, l.obstacle))
 		failed++
 	}
@@ -335,6 +338,9 @@ func (l *line) gotReplies(replies [][]byte) {
 		if replies != nil {
 			run[i].Fate = fates[wire.Judge(replies[i])]
 		}
+	}
+	if run[0].Fate == admission.Answered {
+		l.caller.noteLife(l.turn.Slot)
 	}
 	over := admission.Settle(run)
 	for i, sent := range run[:over] {

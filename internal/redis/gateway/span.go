@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/brightgate/tutti/client"
@@ -29,6 +28,8 @@ type span struct {
 	awaited int
 	// answered is as in a line.
 	answered time.Time
+	// suspected belongs to stuckSpans.
+	suspected bool
 }
 
 // valueCopies is how often a value is held on its way to the reply.
@@ -45,6 +46,9 @@ func (c *caller) Span(f *resp.Forwarded, call command.Call) {
 		if s.turns[i] = (turn{Slot: slot, Holder: s}); !c.order.Join(&s.turns[i]) {
 			s.awaited++
 		}
+	}
+	if slices.ContainsFunc(slots, c.isSilent) {
+		c.spans.suspect(s)
 	}
 	c.admit(f, time.Now())
 	c.mu.Unlock()
@@ -79,7 +83,7 @@ func (s *span) start() {
 		c.gateway.awaitFence(f.Ticket, s.takeTurn)
 	default:
 		s.call.Span(client.Span{Args: s.args, Room: s.room, Sender: s, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
-		c.spans.add(s)
+		c.spans.start(s)
 		cluster.Start(&s.call)
 	}
 }
@@ -119,17 +123,12 @@ func (s *span) ended() {
 }
 
 func (s *span) fail(err *wire.Error) {
-	answered := s.answered
-	if s.command.Ticket.Stage() != admission.Launched {
-		// One slot may have taken all of its time. Those who have waited for it in others must have some left.
-		answered = later(answered, time.Now().Add(-admission.Patience))
-	}
-	s.caller.gateway.fail(s.command, answered, err)
+	s.caller.gateway.fail(s.command, s.answered, err)
 	s.endTurns(s.answered)
 }
 
 func (s *span) endTurns(answered time.Time) {
-	s.caller.spans.remove(s)
+	s.caller.spans.end(s)
 	for i := range s.turns {
 		s.caller.endTurn(&s.turns[i], answered)
 	}
@@ -144,50 +143,6 @@ func (s *span) roomMade(waited bool, err *wire.Error) {
 	} else {
 		s.start()
 	}
-}
-
-// startedSpans has a caller's spans that are under way, by slot. No other lock is taken under its own.
-type startedSpans struct {
-	mu     sync.Mutex
-	bySlot map[int]startedSpan
-}
-
-type startedSpan struct {
-	call  *client.Call
-	since time.Time
-}
-
-func (started *startedSpans) add(s *span) {
-	started.mu.Lock()
-	defer started.mu.Unlock()
-	if started.bySlot == nil {
-		started.bySlot = map[int]startedSpan{}
-	}
-	for i := range s.turns {
-		started.bySlot[s.turns[i].Slot] = startedSpan{&s.call, s.answered}
-	}
-}
-
-func (started *startedSpans) remove(s *span) {
-	started.mu.Lock()
-	defer started.mu.Unlock()
-	for i := range s.turns {
-		delete(started.bySlot, s.turns[i].Slot)
-	}
-	if len(started.bySlot) == 0 {
-		started.bySlot = nil
-	}
-}
-
-// areStuck reports whether a command is, or is behind, a span that has been told that one of its slots is down,
-// or has had so much of its time that those who wait for it in other slots would soon have none.
-func (started *startedSpans) areStuck(uses admission.Footprint) bool {
-	started.mu.Lock()
-	defer started.mu.Unlock()
-	return slices.ContainsFunc(uses, func(u admission.Use) bool {
-		s, found := started.bySlot[u.Slot()]
-		return found && (s.call.MetOutage() || time.Since(s.since) > admission.Patience)
-	})
 }
 
 // writeSpanned encodes the reply of a client.Span, in which only a status is a string outside an array.

@@ -21,4 +21,4 @@ It must now be in step wherever it votes, and such a leader must at least have c
 and `admin.TestAfterAFullRestartANodeIsReadyOnlyByItsLeadersWord`.
 
 **Cost.** One broken link now fails `status --healthy`, and so holds up a roll. A node that hears a bare majority asks for up to four reports in each check of its readiness, which it makes at most four times a second.
-`/readyz` asks only those four, so in a large cluster it can miss a cut that `ok-to-stop` finds.
+Asking only four could miss a cut in a large cluster, so it [now asks all](r51-readiness-asks-four.md).

@@ -108,3 +108,47 @@ func TestANodeIsInDoubtWhereverItVotes(t *testing.T) {
 		}
 	}
 }
+
+// Node 1 hears a bare majority of three ensembles. Only one of its six neighbours hears any of the others, or might.
+func TestReadinessAsksEveryNeighbourThatCouldKnowOfACut(t *testing.T) {
+	var status core.Status
+	for _, n := range []quorum.NodeID{2, 6, 10} {
+		status.Peers = append(status.Peers, ensemble.Status{View: quorum.View{Old: quorum.List{1, n, n + 1, n + 2, n + 3}}})
+		status.Heard, status.Silent = append(status.Heard, n, n+1), append(status.Silent, n+2, n+3)
+	}
+	for _, hub := range status.Heard {
+		for _, answer := range []*report{{Heard: quorum.List{1, hub + 2}}, nil} {
+			err := checkLinks(1, status, func(id quorum.NodeID) *report {
+				if id == hub {
+					return answer
+				}
+				return &report{Heard: quorum.List{1}}
+			})
+			if err == nil {
+				t.Errorf("the node is ready, whatever node %d hears; that has answered: %v", hub, answer != nil)
+			}
+		}
+	}
+}
+
+// The root takes the steps of a move in any order, and may take one between the verdict and the stop.
+func TestOKToStopWeighsTheListsOnTheWayToATarget(t *testing.T) {
+	for name, c := range map[string]struct {
+		target, these, those quorum.List
+		nodes                string
+		ok                   bool
+	}{
+		"three of a list between":   {target: quorum.List{1, 6, 7, 8, 9}, nodes: "n4 n5 n6"},
+		"never more than two":       {target: quorum.List{1, 6, 7, 8, 9}, nodes: "n5 n6", ok: true},
+		"one step":                  {target: quorum.List{1, 2, 3, 4, 6}, nodes: "n4 n5 n6", ok: true},
+		"half of a list that grows": {target: quorum.List{1, 2, 3, 4, 5, 6, 7}, nodes: "n4 n5 n6"},
+		"a cut in a list between":   {target: quorum.List{1, 6, 7, 8, 9}, nodes: "n1", these: quorum.List{2, 3}, those: quorum.List{6, 7}},
+	} {
+		state, reports := layOut("aabbcdddd", 5)
+		cutBetween(reports, c.these, c.those)
+		state, _ = state.Merge(meta.Delta{Records: []meta.Record{&meta.Ensemble{Revision: 1, View: state.Ensemble(0).View, Target: c.target}}})
+		if verdict, err := assess(state, reports).judgeStop(StopRequest{Nodes: strings.Fields(c.nodes)}); err != nil || (len(verdict.Objections) == 0) != c.ok {
+			t.Errorf("%s: %+v, %v", name, verdict, err)
+		}
+	}
+}

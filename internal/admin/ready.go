@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -44,22 +46,18 @@ func (s *Server) examineSelf() error {
 	if err := ailment(n.Self(), state, status); err != nil {
 		return err
 	}
-	// Other probes share the result, so it is not bound to one request.
-	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
-	defer cancel()
 	return checkLinks(n.Self(), status, func(id quorum.NodeID) *report {
 		if witness := state.Node(id); witness != nil {
-			return s.ask(ctx, witness, reportTimeout)
+			// Other probes share the result, so it is not bound to one request.
+			return s.ask(context.Background(), witness, reportTimeout)
 		}
 		return nil
 	})
 }
 
-// mostWitnesses bounds the reports that one look at the links asks for.
-const mostWitnesses = 4
-
 // checkLinks fails if the node hears only a bare majority of some ensemble, while a member that it misses is running.
 // That one may count as ready too, so the node that joins the two could be stopped. A dead one counts against a roll by itself.
+// Any member of that majority may be the one that joins them, so all are asked.
 func checkLinks(self quorum.NodeID, status core.Status, ask func(quorum.NodeID) *report) error {
 	var witnesses, missed quorum.List
 	for _, p := range status.Peers {
@@ -68,12 +66,20 @@ func checkLinks(self quorum.NodeID, status core.Status, ask func(quorum.NodeID) 
 			witnesses, missed = append(witnesses, heard.Without(witnesses...)...), append(missed, silent.Without(missed...)...)
 		}
 	}
-	for _, id := range witnesses[:min(len(witnesses), mostWitnesses)] {
-		if r := ask(id); r != nil && slices.ContainsFunc(missed, r.Heard.Has) {
-			return errors.New("the node cannot hear neighbours that others do; see `tutti status`")
-		}
+	var asking errgroup.Group
+	asking.SetLimit(gatherFanOut)
+	for _, id := range witnesses {
+		asking.Go(func() error {
+			switch r := ask(id); {
+			case r == nil:
+				return errors.New("the node misses neighbours, and cannot find out whether others hear them; see `tutti status`")
+			case slices.ContainsFunc(missed, r.Heard.Has):
+				return errors.New("the node cannot hear neighbours that others do; see `tutti status`")
+			}
+			return nil
+		})
 	}
-	return nil
+	return asking.Wait()
 }
 
 // ailment says why a running node cannot be counted on, if so. A full node has none, since all tend to

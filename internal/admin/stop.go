@@ -92,7 +92,7 @@ func (c current) weighStop(req StopRequest) (StopVerdict, error) {
 			}
 		case !links(c.hearEachOther).canElect(e.View, sound.Without(stopping...)):
 			divided++
-		case l.View != e.View.Version || outvoted(e.View.New) || outvoted(e.Target):
+		case l.View != e.View.Version || outvoted(e.View.New) || outvoted(e.Target) || !c.outlastsSteps(e, stopping):
 			unsure++
 		}
 	}
@@ -113,6 +113,32 @@ func (c current) weighStop(req StopRequest) (StopVerdict, error) {
 		object("fewer than half of the nodes would be left to tell the time of day, so dates would be refused")
 	}
 	return verdict, nil
+}
+
+// outlastsSteps reports whether every list between an ensemble's present ones and its target could elect a leader.
+// The root replaces one member at a time, in any order, and may begin a step before the nodes have stopped.
+func (c current) outlastsSteps(e *meta.Ensemble, stopping quorum.List) bool {
+	remaining := func(list quorum.List) quorum.List { return only(list.Without(stopping...), c.working) }
+	for _, from := range []quorum.List{e.View.Old, e.View.New} {
+		ins, outs := e.Target.Without(from...), from.Without(e.Target...)
+		if len(from) == 0 || len(ins) < 2 {
+			continue
+		}
+		if !links(c.mayHearEachOther).whole(remaining(slices.Concat(from, ins))) {
+			return false
+		}
+		// The worst order adds first those that will be missing, and drops first those that remain.
+		missingIns, growth := len(ins)-len(remaining(ins)), max(len(e.Target)-len(from), 0)
+		for added := 1; added < len(ins); added++ {
+			for dropped := max(added-growth, 0); dropped <= min(added, len(outs)); dropped++ {
+				left := len(remaining(from)) + max(added-missingIns, 0) - min(dropped, len(remaining(outs)))
+				if 2*left <= len(from)+added-dropped {
+					return false
+				}
+			}
+		}
+	}
+	return true
 }
 
 // working reports whether a node can take any write in good time, and means to go on. It asks what makes a node

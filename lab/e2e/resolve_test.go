@@ -30,7 +30,7 @@ func TestRequestsThatLostTheirDecisionsWaitForTheOperator(t *testing.T) {
 	victim, seats := cluster.Node("n2"), map[bool][]string{}
 	for i := range seatCount {
 		seat := fmt.Sprint("seat:", i)
-		_, err := c.Do(ctx, "SET", seat, "free")
+		_, err := c.Do(ctx, "SET", seat, "free", "EX", "3600")
 		devtest.Must(t, err)
 		seats[c.Leader(seat) == victim.Addr] = append(seats[c.Leader(seat) == victim.Addr], seat)
 	}
@@ -73,7 +73,7 @@ func TestRequestsThatLostTheirDecisionsWaitForTheOperator(t *testing.T) {
 		if _, err := cluster.Admin(ctx, "open"); err == nil || !strings.Contains(err.Error(), "tutti resolve") {
 			t.Fatalf("with a request unresolved, open gives %v", err)
 		}
-		id := regexp.MustCompile(`Request (\w+):.*\n  "` + kept[i] + `": "free" -> "ann"`).FindStringSubmatch(listing)
+		id := regexp.MustCompile(`Request (\w+):.*\n  "` + kept[i] + `": "free" -> "ann"; a timer -> no timer`).FindStringSubmatch(listing)
 		if id == nil {
 			t.Fatalf("%s is not listed:\n%s", kept[i], listing)
 		}

@@ -28,7 +28,11 @@ func (o Resolver) List(ctx context.Context) error {
 		}
 		o.say("Request %s: %s.", r.ID, evidence)
 		for _, c := range r.Changes {
-			o.say("  %s: %s -> %s", c.Key, cmp.Or(c.Old, "(nil)"), cmp.Or(c.New, "(nil)"))
+			line := fmt.Sprintf("  %s: %s -> %s", c.Key, cmp.Or(c.Old, "(nil)"), cmp.Or(c.New, "(nil)"))
+			if c.Timer != "" {
+				line += "; " + c.Timer
+			}
+			o.say("%s", line)
 		}
 	}
 	if len(u.Requests) > 0 {

@@ -2,8 +2,10 @@ package participant
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
@@ -19,8 +21,12 @@ type Doubt struct {
 	CommitSurvives bool
 }
 
-// Change is a kv.Intent for an operator to read. Its texts are quoted, and a value is empty if there is no key.
-type Change struct{ Key, Old, New string }
+// Change is a kv.Intent for an operator to read. Its key and values are quoted, and a value is empty if there is no key.
+type Change struct {
+	Key, Old, New string
+	// Timer says in words what happens to the key's timer. It is empty if there is none before or after.
+	Timer string `json:",omitzero"`
+}
 
 // AttemptOf returns that of an entry which IsUnsettled.
 func AttemptOf(e kv.Entry) basket.Attempt { return commitOf(e).Attempt }
@@ -44,7 +50,7 @@ func DoubtOf(e kv.Entry, keys *kv.Table) Doubt {
 		return d
 	}
 	for _, intent := range kv.IntentsOf(e, keys) {
-		d.Changes = append(d.Changes, Change{strconv.Quote(string(intent.Old.Key)), excerpt(intent.Old), excerpt(intent.New)})
+		d.Changes = append(d.Changes, Change{strconv.Quote(string(intent.Old.Key)), excerpt(intent.Old), excerpt(intent.New), timerChange(intent)})
 	}
 	return d
 }
@@ -58,6 +64,30 @@ func excerpt(e kv.Entry) string {
 		return strconv.Quote(string(e.Value[:longest])) + "..."
 	}
 	return strconv.Quote(string(e.Value))
+}
+
+func timerChange(intent kv.Intent) string {
+	from, to := intent.Old.Expiry, intent.New.Expiry
+	switch {
+	case intent.New.Deletes() || from == 0 && to == 0:
+		return ""
+	case from == to:
+		return "keeps its timer"
+	case from.IsDuration() && to.IsDuration():
+		by := float64(to.Due().Elapsed-from.Due().Elapsed) / 1e6
+		return fmt.Sprintf("its timer moves by %+.3f s", by)
+	}
+	return describeTimer(from) + " -> " + describeTimer(to)
+}
+
+func describeTimer(t kv.Timer) string {
+	switch {
+	case t == 0:
+		return "no timer"
+	case t.IsDuration():
+		return "a timer"
+	}
+	return "a timer until " + time.UnixMicro(int64(t.EndsAt(kv.Times{}))).UTC().Format(time.RFC3339Nano)
 }
 
 // Gather joins the doubts that are of one attempt, and orders them by id.

@@ -1,0 +1,24 @@
+package participant
+
+import (
+	"testing"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+func TestAChangeSaysWhatHappensToTheTimer(t *testing.T) {
+	// These are durations that end at one and at two minutes of the elapsed clock.
+	const minute, twoMinutes = ^kv.Timer(60e6), ^kv.Timer(120e6)
+	for want, timers := range map[string][2]kv.Timer{
+		"":                             {0, 0},
+		"a timer -> no timer":          {minute, 0},
+		"no timer -> a timer":          {0, minute},
+		"keeps its timer":              {minute, minute},
+		"its timer moves by +60.000 s": {minute, twoMinutes},
+		"a timer -> a timer until 2027-01-15T08:00:00Z": {minute, kv.Date(1_800_000_000e6)},
+	} {
+		if got := timerChange(kv.Intent{Old: kv.Entry{Version: 1, Expiry: timers[0]}, New: kv.Entry{Version: 2, Expiry: timers[1]}}); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

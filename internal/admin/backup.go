@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/compat"
@@ -39,6 +40,8 @@ type Leaders struct {
 	Nodes       []address.Address `json:"nodes"`
 	// Leaders has an index into Nodes for each ensemble. It is empty until they exist.
 	Leaders []int `json:"leaders"`
+	// Closed has the slots that wait for `tutti open`.
+	Closed backup.Slots `json:"closed_slots,omitempty"`
 	// Time is the fleet's time of day, or zero if the node does not know it.
 	Time kv.Wall `json:"time,omitzero"`
 }
@@ -53,6 +56,11 @@ func (s *Server) leaders(*http.Request) (*Leaders, error) {
 	for _, n := range routes.State.Nodes() {
 		if n.State != meta.Removed {
 			index[n.ID], l.Nodes = len(l.Nodes), append(l.Nodes, address.Of(n))
+		}
+	}
+	for e := range routes.State.Ensembles() {
+		if e.Closed && e.ID != quorum.Root {
+			l.Closed = l.Closed.With(slot.Range(int(e.ID), c.Ensembles))
 		}
 	}
 	for _, route := range routes.Leaders {

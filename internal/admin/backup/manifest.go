@@ -41,6 +41,8 @@ type Manifest struct {
 	// each was captured at an instant of its own, from Started to Finished.
 	Started  time.Time `json:"started"`
 	Finished time.Time `json:"finished"`
+	// Closed has the slots that were waiting for `tutti open` when the backup began. They may lack writes from long before Started.
+	Closed Slots `json:"closed_slots,omitempty"`
 	// Files has one for each ensemble that had keys.
 	Files []File `json:"files"`
 	// SHA256 covers the rest of the manifest.

@@ -24,6 +24,7 @@ func (o Operator) Backup(ctx context.Context, dir string) error {
 	err = backup.Save(ctx, dir, m, cluster.Clock(ctx), cluster.Cut, bar.show)
 	if bar.end(); err == nil {
 		o.say("Saved %s to %s in %v.", contents(m), dir, time.Since(began).Round(time.Millisecond))
+		warnOfClosedSlots(o, m)
 	}
 	return err
 }
@@ -40,10 +41,18 @@ func describeCluster(ctx context.Context, o Operator) (*admin.Transfer, *backup.
 	if cluster.Version > compat.Release.Newest {
 		return nil, nil, rpc.Refuse("%v", compat.Release.Check(cluster.Version))
 	}
-	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers}
+	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers, Closed: cluster.Closed}
 	m.Settings = &backup.Settings{Lease: cluster.Lease, HealAfter: cluster.HealAfter, ResumeAfter: cluster.ResumeAfter, Version: cluster.Version}
 	m.Users, err = o.usersToSave(ctx)
 	return cluster, m, err
+}
+
+// warnOfClosedSlots keeps an operator from replaying only what was sold after the backup's time.
+func warnOfClosedSlots(o Operator, m *backup.Manifest) {
+	if len(m.Closed) > 0 {
+		o.say(`Warning: this backup was taken before "tutti open" had followed a restore or a loss of data, so it may lack sales from before its own time.
+After restoring it, put back all that was sold in these slots, however long ago: %v`, m.Closed)
+	}
 }
 
 func contents(m *backup.Manifest) string {

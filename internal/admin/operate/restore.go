@@ -62,6 +62,7 @@ func (o Operator) Restore(ctx context.Context, dir string, options RestoreOption
 	if !options.At.IsZero() {
 		o.say("That is the last cut at or before %s, and %v earlier.", backup.Stamp(options.At), options.At.Sub(b.Started).Truncate(time.Millisecond))
 	}
+	warnOfClosedSlots(o, b.Manifest)
 	if options.Check {
 		return nil
 	}

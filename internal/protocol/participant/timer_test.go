@@ -15,7 +15,7 @@ func TestAChangeSaysWhatHappensToTheTimer(t *testing.T) {
 		"no timer -> a timer":          {0, minute},
 		"keeps its timer":              {minute, minute},
 		"its timer moves by +60.000 s": {minute, twoMinutes},
-		"a timer -> a timer until 2027-01-15T08:00:00Z": {minute, kv.Date(1_800_000_000e6)},
+		"a timer -> a timer until PXAT 1800000000000": {minute, kv.Date(1_800_000_000e6)},
 	} {
 		if got := timerChange(kv.Intent{Old: kv.Entry{Version: 1, Expiry: timers[0]}, New: kv.Entry{Version: 2, Expiry: timers[1]}}); got != want {
 			t.Errorf("got %q, want %q", got, want)

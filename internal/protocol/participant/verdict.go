@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
@@ -87,7 +86,7 @@ func describeTimer(t kv.Timer) string {
 	case t.IsDuration():
 		return "a timer"
 	}
-	return "a timer until " + time.UnixMicro(int64(t.EndsAt(kv.Times{}))).UTC().Format(time.RFC3339Nano)
+	return fmt.Sprintf("a timer until PXAT %d", t.EndsAt(kv.Times{})/1000)
 }
 
 // Gather joins the doubts that are of one attempt, and orders them by id.

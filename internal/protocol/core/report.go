@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ type reporter struct {
 	// askedRootAt is when the root's leader was last asked to check its links.
 	askedRootAt mono.Time
 	hearsay     hearsay
+	// overfullSince is the first of the repeats that have all found the node overfull, or zero.
+	overfullSince mono.Time
 }
 
 // reporting is one peer's part in that.
@@ -67,8 +70,8 @@ func (r *reporter) tickReports() {
 			n := state.Node(id)
 			return n == nil || n.Down || n.State == meta.Removed
 		})
-		report.Overfull = env.Health.Room >= room.Overfull
 		self := state.Node(c.cfg.Self)
+		report.Overfull = r.staysOverfull(self != nil && self.Overfull)
 		report.RoomChanged = self != nil && self.Overfull != report.Overfull
 		report.Aside = env.Health.Aside
 		report.AsideChanged = self != nil && self.Aside != report.Aside
@@ -185,4 +188,30 @@ func (c *Core) onCheckRoot() {
 		h.Watchdog.CheckLinks()
 		c.release(h, c.env.Now)
 	}
+}
+
+// passingShortage is for how many leases a node may be overfull before the root is told. The root calls off its moves, and all
+// that they have copied is dropped. Waiting costs no room, since an overfull node pauses its copies by itself.
+const passingShortage = 8
+
+// staysOverfull reports whether the node's record should say that it is overfull, given whether it does.
+func (r *reporter) staysOverfull(recorded bool) bool {
+	env := &r.core.env
+	if env.Health.Room < room.Overfull {
+		r.overfullSince = 0
+		return false
+	}
+	r.overfullSince = cmp.Or(r.overfullSince, env.Now)
+	return recorded || !r.isMovedOnto() || env.Now >= r.overfullSince.Add(passingShortage*env.Leases.Period())
+}
+
+// isMovedOnto reports whether any change of view is adding this node.
+func (r *reporter) isMovedOnto() bool {
+	self := r.core.cfg.Self
+	for e := range r.core.Meta().Ensembles() {
+		if e.View.Has(self) && !e.View.Old.Has(self) {
+			return true
+		}
+	}
+	return false
 }

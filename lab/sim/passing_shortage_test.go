@@ -1,21 +1,18 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/protocol/root"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // Another program's temporary file can make a disk overfull like this.
-func TestKnownR21ANodeThatIsOverfullForAMomentLosesItsCopy(t *testing.T) {
+func TestANodeThatIsOverfullForAMomentKeepsItsCopy(t *testing.T) {
 	t.Parallel()
 	p := calm(6, 5)
 	p.ensembles = 1
-	var calledOff error
 	tell(t, p, func(s *story) {
 		s.settle()
 		s.write(s.leader(0), 0)
@@ -24,15 +21,12 @@ func TestKnownR21ANodeThatIsOverfullForAMomentLosesItsCopy(t *testing.T) {
 		s.order(root.Drain(s.node(s.view().Old[1]).name))
 		s.await("the move has begun", func() bool { return s.view().Has(spare.id) })
 		spare.core.SetDiskRoom(room.Overfull)
-		s.pass(s.lease)
+		s.pass(s.leases(4))
 		spare.core.SetDiskRoom(room.Plenty)
 		s.mend(unfinished)
 		s.await("the peer has moved", func() bool {
-			if !s.view().Has(spare.id) {
-				calledOff = errors.New("the move was called off, though the node had room again within a lease")
-			}
+			s.require(s.view().Has(spare.id), "the move was called off, though the node had room again within a few leases")
 			return s.view().Old.Has(spare.id) && !s.view().Changing()
 		})
 	})
-	knownbug.Expect(t, "R21", calledOff)
 }

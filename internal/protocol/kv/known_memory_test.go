@@ -18,19 +18,3 @@ func TestKnownL13AValueThatChangesInMemoryIsServed(t *testing.T) {
 	}
 	knownbug.Expect(t, "L13", failure)
 }
-
-func TestKnownL37AfterDeletesKeysTakeMoreMemoryThanIsCounted(t *testing.T) {
-	const keys = 5000
-	var table Table
-	for i := range 4 * keys {
-		table.Apply(Entry{Key: fmt.Append(nil, "seat:", i%keys), Value: make([]byte, 100), Version: 1})
-	}
-	var failure error
-	for i := 0; i < keys*3/4 && failure == nil; i++ {
-		table.Apply(Entry{Key: fmt.Append(nil, "seat:", i)})
-		if taken, counted := table.Footprint(), table.Needs()+table.Reserved(); taken > counted*5/4 {
-			failure = fmt.Errorf("they take %d bytes, and count as %d", taken, counted)
-		}
-	}
-	knownbug.Expect(t, "L37", failure)
-}

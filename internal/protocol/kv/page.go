@@ -192,7 +192,8 @@ func (p *page) tidy(reuse bool) {
 	if p.isCrowded() || p.isSparse() {
 		p.index = newIndex(p.depth, int(p.keys), p.slots)
 	}
-	if cap(p.records) > 2*int(p.live)+largeBytes {
+	// New memory has up to half as much again, after the allocator's rounding. A small page's size varies more, so it may keep more.
+	if live := int(p.live); cap(p.records) > min(2*live, live*13/8+2*largeBytes)+largeBytes {
 		p.reallocate(0, reuse)
 	}
 }

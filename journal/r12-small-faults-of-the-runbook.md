@@ -10,5 +10,6 @@ An independent tester found these by following [operations.md](../docs/operation
 
 **It said to replay later sales "before you reopen", but never to close.** Gateways follow a restore at once. The runbook now says to take the seats off sale first.
 
-**The backup of a full cluster may not fit nodes with the same limit (open).** The restore stops, says to raise the limit, and can then be run again. That was left as it is, and the runbook now says so. A cluster refuses growth a moment after it has passed its limit, so it can hold a little more, and a restore that ignored the limit could get its nodes killed.
-`operate.TestKnownR12TheBackupOfAFullClusterDoesNotFitNodesWithTheSameLimit` is expected to fail, and did in two runs of five.
+**The backup of a full cluster did not always fit nodes with the same limit.** A cluster refuses growth a moment after it has passed its limit, so it can hold a little more, and a restore that ignored the limit could get its nodes killed.
+A restore may now use the same margin as those late writes, which is 16 MiB at most, and stops when a majority is overfull (`ensemble/margin.go`). Its holds keep the room for their confirms.
+`operate.TestTheBackupOfAFullClusterFitsNodesWithTheSameLimit` fails without that. A cluster that places its peers less evenly than the old one can still need more room.

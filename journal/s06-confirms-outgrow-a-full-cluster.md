@@ -34,9 +34,16 @@ Short values count as 64 bytes, and compression no longer lets a disk hold more.
 - 47501fc would read a new timer with the bit as 2 µs later. Peers cannot disagree about it, because the two builds have different versions of the peer protocol.
 
 Since holds now count for more, an upgrade during a sale can make a cluster full: in the review, one at 30% of its limit came back at 122%, and refused 53 of 100 longer confirms. So the upgrade belongs between sales.
-**That part is open:** `sim.TestKnownS6AHoldFromBeforeTheUpgradeCannotGrowOnAFullCluster` is expected to fail. A mark that old data never has would need new formats for disks and backups, and would only let
+A mark that old data never has would need new formats for disks and backups, and would only let
 confirms through for which no room was ever reserved.
 
-**A timer that is set on a full cluster is open too.** Nothing is reserved for it, so a confirm that lengthens the value beyond 64 bytes gets `OOM`, although a full cluster is promised to go on confirming.
-`sim.TestKnownS6AKeyThatGotItsTimerOnAFullClusterCannotGrow` is expected to fail. It takes a key that was there without a timer, since a new one is refused, and a hold that is extended keeps its room.
+**A timer that is set on a full cluster had the same fault.** Nothing is reserved for it, so a confirm that lengthens the value beyond 64 bytes gets `OOM`, although a full cluster is promised to go on confirming.
+It takes a key that was there without a timer, since a new one is refused, and a hold that is extended keeps its room.
 To let that confirm through would bring the bug back. To refuse the timer would take away a way to delete. To reserve the room for every key would count 256 bytes more on disk for each seat that is sold.
+
+**Such confirms now use the margin.** A hold for which nothing is reserved may be confirmed with a value of up to 320 bytes, which is what the shortest hold can get. It uses the room between full and overfull, and only half of that (`ensemble/margin.go`).
+The bound is on the length and not on the gain, so timers still cannot grow one value without end. The tests are `sim.TestAHoldThatWasMadeOnAFullClusterCanBeConfirmedWithALongerValue` and `sim.TestAHoldFromBeforeTheUpgradeCanGrowOnAFullCluster`.
+The second had been expected to fail, and did so for the wrong reason: its hold had no version, and was never stored.
+
+**What remains.** Such a confirm is refused if it lengthens the value beyond 320 bytes, or once that half of the margin is gone. No finite room can always accept a timer and always let its confirm add 256 bytes, since the two can alternate.
+Only refusing the timer would close it. `sim.TestKnownS6ALongValueThatGotItsTimerOnAFullClusterCannotGrow` shows it.

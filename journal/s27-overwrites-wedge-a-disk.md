@@ -12,3 +12,6 @@ A slice of the snapshot could also hold several large values, so it needed more 
 `sim.TestNoPeerSavesBeyondItsCredit`, `sim.TestDeletesGoOnWhenTheLastCreditIsGone` and `sim.TestALeaderRunsNoFurtherAheadThanFullFollowersCanCopy`, with seven planted bugs.
 
 **The cost** is that of credit.
+
+**What remains.** Credit counts free room that the store has not allocated, and another program can take that during a burst. To count only the ballast would close it, but a small store has about 5 MiB of that, so that a thousand idle nodes fit one disk.
+Every larger burst would then be refused until the ballast had grown, and a filesystem that cannot allocate ahead would have no credit at all. So that was not built.

@@ -89,3 +89,22 @@ func TestAClientWhoseRepliesPileUpIsRefusedHoldsAndNeverConfirms(t *testing.T) {
 		})
 	}
 }
+
+func TestAHoldThatWasMadeOnAFullClusterCanBeConfirmedWithALongerValue(t *testing.T) {
+	t.Parallel()
+	for _, spans := range []bool{false, true} {
+		onStage(t, 3, 3, func(s *story, cast []*node) {
+			s.exchange("SET b free")
+			giveRoom(room.Overfull, cast...)
+			defer giveRoom(room.Plenty, cast...)
+			s.pass(2 * s.lease)
+			s.require(s.applies(spans, "hold", "SET b held PX 99999"), "the seat cannot be held")
+			confirm := "SET b held" + strings.Repeat("s", kv.ConfirmBytes)
+			s.require(!s.applies(spans, "early", confirm), "an overfull cluster grows")
+			giveRoom(room.Full, cast...)
+			s.pass(2 * s.lease)
+			s.require(!s.applies(spans, "more", confirm+" SET {b}new x"), "a new key slips in with the confirm")
+			s.require(s.applies(spans, "confirm", confirm), "the seat cannot be confirmed")
+		})
+	}
+}

@@ -12,18 +12,18 @@ import (
 
 // Scripts that show what is still wrong with nodes that are full.
 
-func TestKnownS6AKeyThatGotItsTimerOnAFullClusterCannotGrow(t *testing.T) {
+func TestKnownS6ALongValueThatGotItsTimerOnAFullClusterCannotGrow(t *testing.T) {
 	t.Parallel()
 	var failure error
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		set := func(bytes int, ttl time.Duration) kv.Outcome {
 			return s.outcomeOf(bulk{count: 1, value: make([]byte, bytes), ttl: ttl})
 		}
-		s.require(set(100, 0) == kv.Done, "the key was not written")
+		s.require(set(400, 0) == kv.Done, "the key was not written")
 		giveRoom(room.Full, cast...)
 		s.pass(s.lease)
-		s.require(set(100, time.Hour) == kv.Done, "the key cannot be given a timer")
-		if set(150, 0) == kv.Full {
+		s.require(set(400, time.Hour) == kv.Done, "the key cannot be given a timer")
+		if set(450, 0) == kv.Full {
 			failure = errors.New("a confirm that is 50 bytes longer is refused")
 		}
 		giveRoom(room.Plenty, cast...)

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // oldHold writes a hold with a timer that 47501fc could have written, at an even microsecond that is no multiple of four.
@@ -15,10 +13,10 @@ type oldHold struct{}
 
 func (oldHold) Run(tx *kv.Txn) {
 	timer := (tx.Now()+kv.Wall(time.Hour.Microseconds()))&^3 + 2
-	tx.Restore(kv.Entry{Key: []byte{'b', 0, 0, 0, 0}, Value: make([]byte, 100), Expiry: kv.Timer(timer)})
+	tx.Restore(kv.Entry{Key: []byte{'b', 0, 0, 0, 0}, Value: make([]byte, 100), Version: 1, Expiry: kv.Timer(timer)})
 }
 
-func TestKnownS6AHoldFromBeforeTheUpgradeCannotGrowOnAFullCluster(t *testing.T) {
+func TestAHoldFromBeforeTheUpgradeCanGrowOnAFullCluster(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		s.require(s.outcomeOf(oldHold{}) == kv.Done, "the hold was not made")
@@ -26,11 +24,7 @@ func TestKnownS6AHoldFromBeforeTheUpgradeCannotGrowOnAFullCluster(t *testing.T) 
 			n.core.SetDiskRoom(room.Full)
 		}
 		s.pass(s.lease)
-		var failure error
-		if s.outcomeOf(bulk{count: 1, value: make([]byte, 150)}) != kv.Done {
-			failure = errors.New("a confirm that is 50 bytes longer is refused")
-		}
-		knownbug.Expect(t, "S6", failure)
+		s.require(s.outcomeOf(bulk{count: 1, value: make([]byte, 150)}) == kv.Done, "a confirm that is 50 bytes longer is refused")
 		for _, n := range cast {
 			n.core.SetDiskRoom(room.Plenty)
 		}

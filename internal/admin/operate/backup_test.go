@@ -33,7 +33,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // launch starts nodes that wait for a restore.
@@ -330,7 +329,7 @@ func TestARehearsalIgnoresTheCredentialsOfTheOperatorsShell(t *testing.T) {
 
 // Growth is refused only after the limit has been passed. The old cluster passes it with one large write, and the new
 // one is fed slowly, so that it stops sooner.
-func TestKnownR12TheBackupOfAFullClusterDoesNotFitNodesWithTheSameLimit(t *testing.T) {
+func TestTheBackupOfAFullClusterFitsNodesWithTheSameLimit(t *testing.T) {
 	cfg := devcluster.Config{Nodes: 1, Ensembles: 16, ServeArgs: []string{"--memory-limit", "16MiB"}}
 	c := start(t, cfg)
 	cl, keys, value := c.dial(), 0, strings.Repeat("x", 256<<10)
@@ -355,11 +354,7 @@ func TestKnownR12TheBackupOfAFullClusterDoesNotFitNodesWithTheSameLimit(t *testi
 		time.Sleep(300 * time.Millisecond)
 	}
 	dir, restored := c.backup(), launch(t, cfg)
-	err := restored.loadSlowly(dir)
-	if err != nil && !strings.Contains(err.Error(), "raise --memory-limit") {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "R12", err)
+	must(t, restored.loadSlowly(dir))
 }
 
 // loadSlowly begins a restore, and sends its batches one by one, each after the node has had time to see how full it is.

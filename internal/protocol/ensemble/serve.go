@@ -234,15 +234,10 @@ func (l *leadership) admit(w waiter, tx *kv.Txn) kv.Outcome {
 	case env.StalledBytes >= maxWaitingBytes:
 		// A lone peer keeps its lease through a stall, and would fill its memory with timed-out writes.
 		return kv.Overloaded
-	case !l.findsRoomFor(changes):
-		return kv.Full
 	case tx.Pass.Standing == room.InDebt && tx.Urgency() < kv.Restoring && addsHolds(&p.Keys, changes):
 		return kv.OverBudget
 	}
-	if refusal := p.admitSize(changes); refusal != kv.Done {
-		return refusal
-	}
-	if refusal := l.paceGrowth(changes); refusal != kv.Done || !tx.MadeRecords() {
+	if refusal := p.admitGrowth(tx); refusal != kv.Done || !tx.MadeRecords() {
 		return refusal
 	}
 	return budgeting{l, &w.Pass}.admit(tx)

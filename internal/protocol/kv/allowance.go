@@ -52,6 +52,12 @@ func EndsHold(old, change *Entry) (pays int64, ends bool) {
 	return max(pays, 0), true
 }
 
+// ConfirmsUnreserved reports whether a change confirms a hold for which nothing is reserved, with no longer a value than the
+// shortest hold could get. A bound on what it adds would let a value grow by that much with each new timer.
+func ConfirmsUnreserved(old, change *Entry) bool {
+	return old.IsHold() && old.ConfirmAllowance() == 0 && !change.Deletes() && change.Expiry == 0 && len(change.Value) <= ShortValueBytes+ConfirmBytes
+}
+
 // ForgoConfirmAllowance leaves the timer as it is, but reserves nothing for it. A mark's timer is that of its intent.
 func (e *Entry) ForgoConfirmAllowance() {
 	if e.isMark() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -29,4 +30,27 @@ func TestKnownS6ALongValueThatGotItsTimerOnAFullClusterCannotGrow(t *testing.T) 
 		giveRoom(room.Plenty, cast...)
 	})
 	knownbug.Expect(t, "S6", failure)
+}
+
+func TestKnownL20AConfirmWithALongReplyIsRefusedOnAnOverfullCluster(t *testing.T) {
+	t.Parallel()
+	p := calm(4, 1)
+	p.memoryLimit = 1 << 20
+	var failure error
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		const holds = 400
+		for n := range holds {
+			s.exchange(fmt.Sprintf("SET {b}s%d held PX 3600000", n))
+		}
+		giveRoom(room.Overfull, cast...)
+		s.pass(s.lease)
+		for n := 0; n < holds && failure == nil; n++ {
+			if confirm := fmt.Sprintf("PERSIST {b}s%d", n); !s.applies(false, fmt.Sprintf("%01000d", n), confirm) {
+				failure = fmt.Errorf("confirm %d is refused", n)
+				s.require(s.applies(false, "r", confirm), "so is one with a short request key")
+			}
+		}
+		giveRoom(room.Plenty, cast...)
+	})
+	knownbug.Expect(t, "L20", failure)
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/brightgate/tutti/lab/knownbug"
@@ -17,4 +18,31 @@ func TestKnownL13AValueThatChangesInMemoryIsServed(t *testing.T) {
 		failure = fmt.Errorf("a read gives %q", read.Value)
 	}
 	knownbug.Expect(t, "L13", failure)
+}
+
+// A backup holds a snapshot like this for as long as it reads.
+func TestKnownL37ASnapshotKeepsMemoryThatIsNotCounted(t *testing.T) {
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second empties the pools.
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	var table Table
+	writeAll := func() {
+		for i := range 1000 {
+			table.Apply(Entry{Key: fmt.Append(nil, "seat:", i), Value: make([]byte, 64<<10), Version: 1})
+		}
+	}
+	before := heap()
+	writeAll()
+	snapshot := table.Snapshot()
+	writeAll()
+	var failure error
+	if taken, counted := heap()-before, table.Needs()+table.Reserved(); taken > counted*5/4 {
+		failure = fmt.Errorf("the keys take %d bytes, and count as %d", taken, counted)
+	}
+	runtime.KeepAlive(snapshot)
+	knownbug.Expect(t, "L37", failure)
 }

@@ -149,6 +149,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W72](w72-a-gateways-hosts.md) | a gateway forgot its cluster when its hosts changed |
 | [W73](w73-backup-before-the-verdicts.md) | a backup from before the verdicts dropped confirmed baskets |
 | [W74](w74-other-keys-of-a-slot.md) | a command passed a hung-up caller's write of other keys |
+| [W82](w82-requests-that-lapse.md) | a request outlived the command that had sent it |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
 | [S26](s26-others-replies.md) | one user's saved replies were held against the others (partly open) |
 | [S27](s27-overwrites-wedge-a-disk.md) | overwrites used the last block of a full disk (partly open) |
@@ -168,11 +169,13 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S43](s43-leaders-without-a-root.md) | without a root, nodes sent clients to dead leaders for good |
 | [S45 and R40](s45-snapshots-without-end.md) | two faults of the Go client's watches |
 | [S46](s46-tails-of-pipelines.md) | the fence had deep pipelines refused |
+| [S49](s49-a-removed-refounder.md) | a refounding stalled, though only in the simulator |
 | [S47 and S48](fence-held-by-stuck-writes.md) | writes that could not be sent held up healthy slots |
 | [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
 | [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |
 | [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (open only beside 0.3.0) |
 | [S60](s60-logins-that-are-always-late.md) | a gateway's queue of logins never recovered |
+| [S62](s62-foundings-that-grew.md) | a founding waited for more nodes than the cluster had |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
 | [R30](r30-no-page-for-a-dead-cell.md) | nothing paged when a whole cell was dead |

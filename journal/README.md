@@ -193,6 +193,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R28](r28-full-cluster-hands-nothing-over.md) | a full cluster handed no leadership over |
 | [R42](r42-read-of-many-busy-slots.md) | a read of many busy slots ran out of time |
 | [R47 and R48](r47-first-steps.md) | Ctrl-C left a node of `tutti dev` running, and the tutorial failed after the README |
+| [R51](r51-readiness-asks-four.md) | `/readyz` could miss a cut between followers |
 | [R53](r53-reads-of-busy-pools.md) | reads of busy pools ran out of time |
 | [R54](r54-open-with-ensembles-unheard.md) | `tutti open` passed while unresolved requests were out of reach |
 | [R60](r60-writes-after-a-pause.md) | fresh writes were refused after a pause |

@@ -170,6 +170,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S45 and R40](s45-snapshots-without-end.md) | two faults of the Go client's watches |
 | [S46](s46-tails-of-pipelines.md) | the fence had deep pipelines refused |
 | [S49](s49-a-removed-refounder.md) | a refounding stalled, though only in the simulator |
+| [S50](s50-imports-take-gigabytes.md) | an admin's imports took gigabytes |
 | [S47 and S48](fence-held-by-stuck-writes.md) | writes that could not be sent held up healthy slots |
 | [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
 | [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |
@@ -212,6 +213,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L22](l22-phpredis-and-timeouts.md) | phpredis's cluster client takes TIMEOUT for false (open) |
 | [L23](l23-the-end-of-the-log.md) | damage to the end of the log passed for a torn write (partly open) |
 | [L31](l31-reads-among-baskets.md) | reads had no turn among baskets |
+| [L37](l37-memory-beyond-the-limit.md) | a node could outgrow its memory limit (partly open) |
 | [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |
 | [L76](l76-commit-by-the-view-before.md) | the simulator accepted a commit by the view before |
 | [L83](l83-no-ballast-at-all.md) | with no ballast at all, overwrites took the room for elections |
@@ -291,7 +293,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R16](r16-watches-left-on-a-node.md) | a watch that ioredis leaves on a node spoils later commands (open) |
 | [R17](r17-news-from-a-stalled-node.md) | commands kept to a node whose disk had stalled, and saw a stale cluster |
 | [R18](r18-restore-over-a-slow-link.md) | a restore over a slow link never finished (partly open) |
-| [R21](r21-a-copy-that-only-just-fits.md) | a copy that only just fits is called off, and begun again (open) |
+| [R21](r21-a-copy-that-only-just-fits.md) | a copy that only just fits was called off |
 | [T1](t01-console-test.md) | the console's test failed now and then |
 | [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |
 | [T3](t03-refused-write-called-unknown.md) | a write that had only been refused was called unknown |

@@ -221,6 +221,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [X8, X9 and X15](x08-rollouts-beside-dead-pods.md) | a rollout on Kubernetes did not wait for dead pods, nor an application for its sidecar |
 | [X10 and X11](x10-deployments.md) | two wrong assumptions of the deployments |
 | [X12 and X14](x12-exit-statuses-of-disks.md) | exit statuses, the ballast off Linux, and three small faults of a start |
+| [A20](a20-a-round-trip-that-grows.md) | a round trip that grows is taken for a queue (open) |
 
 ## The bugs of 47501fc
 

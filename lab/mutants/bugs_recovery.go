@@ -34,6 +34,8 @@ var recoveryBugs = []mutant{
 		[]edit{{"protocol/core", "return !c.env.Lost.Has(id)", "return false"}}},
 	{"old-losses-kept", "a node takes its list of lost nodes into a new era",
 		[]edit{{"protocol/gossip", "g.forgetUnrecordedLosses(next)", ""}}},
+	{"old-name-hides-a-loss", "a resend under the old name is answered from a saved reply, although the request's writes were lost",
+		[]edit{{"protocol/participant", " || max(d.named, d.heard) < uint64(heard)", ""}}},
 	{"lost-decision-applies", "a home whose data was given up has every part applied that asks",
 		[]edit{{"protocol/participant", "case fate == kv.Lost:", "case fate == kv.Lost: if m.Kind == Ask { m.answer = Apply }"}}},
 	{"surviving-commit-counts", "a commit that one survivor has is taken to have been committed",

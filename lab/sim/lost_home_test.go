@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -44,10 +43,7 @@ func TestAReplayIsNotAnsweredFromAReplyThatHasOutlivedItsWrites(t *testing.T) {
 		s.move(1, cast[3:]...)
 		s.settle()
 		sell := func(request string) (reply any, err error) {
-			c := &caller{w: s.world, pass: kv.Pass{Named: true, Generation: s.latest.Name().Generation, Early: true}}
-			c.do(strings.Fields("CAS.DO "+request+" IFVER b 0 SET b sold"), time.Minute, func(r any, e error) { reply, err = r, e })
-			s.await("the sale is over", func() bool { return c.underWay == 0 && (reply != nil || err != nil) })
-			return reply, err
+			return s.sellOnce(kv.Pass{Named: true, Generation: s.latest.Name().Generation, Early: true}, request, "b")
 		}
 		sell("a")
 		s.loseMost(cast[:3]...)
@@ -60,4 +56,31 @@ func TestAReplayIsNotAnsweredFromAReplyThatHasOutlivedItsWrites(t *testing.T) {
 			s.require(err == nil && reply.([]any)[0] == int64(1), "under a fresh key it gives %v, %v", reply, err)
 		}
 	})
+}
+
+// Its gateway has been overlooked, and may go on using the slots that have lost nothing.
+func TestAResendUnderTheOldNameIsNotAnsweredFromAReplyThatHasOutlivedItsWrites(t *testing.T) {
+	t.Parallel()
+	onStage(t, 6, 3, func(s *story, cast []*node) {
+		s.move(1, cast[3:]...)
+		s.settle()
+		old := kv.Pass{Named: true}
+		s.sellOnce(old, "a", "b")
+		s.loseMost(cast[:3]...)
+		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
+		s.settle()
+		reply, err := s.sellOnce(old, "a", "b")
+		s.require(err == client.ErrUnknown, "the resend gives %v, %v", reply, err)
+		for range 2 {
+			reply, err = s.sellOnce(old, "d", "{a}seat")
+			s.require(err == nil && reply.([]any)[0] == int64(1), "a later sale gives %v, %v", reply, err)
+		}
+	})
+}
+
+func (s *story) sellOnce(pass kv.Pass, request, seat string) (reply any, err error) {
+	c := &caller{w: s.world, pass: pass}
+	c.do([]string{"CAS.DO", request, "IFVER", seat, "0", "SET", seat, "sold"}, time.Minute, func(r any, e error) { reply, err = r, e })
+	s.await("the sale is over", func() bool { return c.underWay == 0 && (reply != nil || err != nil) })
+	return reply, err
 }

@@ -154,6 +154,9 @@ func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progres
 		if !restored {
 			return
 		}
+		if b.Settings != nil {
+			e = participant.CarryLoss(e, b.Settings.Generation)
+		}
 		ensemble := slot.Ensemble(slot.Of(e.Key), ensembles)
 		batch := e.Append(batches[ensemble])
 		pending += len(batch) - len(batches[ensemble])

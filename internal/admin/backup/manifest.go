@@ -56,6 +56,8 @@ type Settings struct {
 	ResumeAfter time.Duration `json:"resume_after_ns"`
 	// Version is the least at which a cluster can hold the keys.
 	Version compat.Version `json:"cluster_version,omitzero"`
+	// Generation is that of the cluster's name, and so zero unless it has given up data.
+	Generation uint32 `json:"generation,omitzero"`
 }
 
 // User is a named user without its passwords. A reader may make a backup, and must get no hash; and a restore must not

@@ -14,29 +14,19 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/participant"
 )
 
-func TestMarksAreSettledByTheCommitsInOtherFiles(t *testing.T) {
-	tables := make([]kv.Table, 2)
-	write := func(table *kv.Table, run func(*kv.Txn)) {
-		var tx kv.Txn
-		tx.Begin(kv.Basis{Keys: table, Settled: true, Next: 1})
-		run(&tx)
-		for _, change := range tx.Changes() {
-			table.Apply(change)
-		}
+func change(table *kv.Table, run func(*kv.Txn)) {
+	var tx kv.Txn
+	tx.Begin(kv.Basis{Keys: table, Settled: true, Next: 1})
+	run(&tx)
+	for _, change := range tx.Changes() {
+		table.Apply(change)
 	}
-	large := func(b byte) []byte { return bytes.Repeat([]byte{b}, kv.MaxValueBytes) }
-	for id, key := range []string{"committed", "undecided"} {
-		write(&tables[0], func(tx *kv.Txn) { tx.Set([]byte(key), large('o'), 0) })
-		write(&tables[0], func(tx *kv.Txn) {
-			part := basket.Part{Attempt: basket.Attempt{ID: [16]byte{byte(id)}}, Place: basket.Place{Number: 1}}
-			participant.Prepare(tx, part, []basket.Clause{{Verb: basket.Set, Key: []byte(key), Value: large('n')}})
-		})
-	}
-	write(&tables[1], func(tx *kv.Txn) {
-		participant.Decide(tx, nil, &basket.Decision{Commit: basket.Commit{Places: []basket.Place{{Number: 1}}}, By: 1})
-	})
+}
+
+// restored backs tables up, and returns the entries that a restore sends.
+func restored(t *testing.T, tables []kv.Table, settings *Settings) (got []kv.Entry) {
 	dir := t.TempDir()
-	must(t, Save(t.Context(), dir, &Manifest{Ensembles: 2}, time.Now, cutOf(func(_ context.Context, ensemble int, keep func(io.Reader) error) error {
+	must(t, Save(t.Context(), dir, &Manifest{Ensembles: len(tables), Settings: settings}, time.Now, cutOf(func(_ context.Context, ensemble int, keep func(io.Reader) error) error {
 		var stream bytes.Buffer
 		if err := Write(&stream, tables[ensemble].Snapshot()); err != nil {
 			return err
@@ -46,16 +36,59 @@ func TestMarksAreSettledByTheCommitsInOtherFiles(t *testing.T) {
 	b, err := Open(t.Context(), dir)
 	must(t, err)
 	var mu sync.Mutex
-	got := map[string]byte{}
 	must(t, b.Load(t.Context(), 3, func(_ context.Context, _ int, entries []byte) error {
 		mu.Lock()
 		defer mu.Unlock()
 		return Entries(entries, func(e kv.Entry) error {
-			got[string(e.Key)] = e.Value[0]
+			got = append(got, e)
 			return nil
 		})
 	}, func(int) {}))
+	return got
+}
+
+func TestMarksAreSettledByTheCommitsInOtherFiles(t *testing.T) {
+	tables := make([]kv.Table, 2)
+	large := func(b byte) []byte { return bytes.Repeat([]byte{b}, kv.MaxValueBytes) }
+	for id, key := range []string{"committed", "undecided"} {
+		change(&tables[0], func(tx *kv.Txn) { tx.Set([]byte(key), large('o'), 0) })
+		change(&tables[0], func(tx *kv.Txn) {
+			part := basket.Part{Attempt: basket.Attempt{ID: [16]byte{byte(id)}}, Place: basket.Place{Number: 1}}
+			participant.Prepare(tx, part, []basket.Clause{{Verb: basket.Set, Key: []byte(key), Value: large('n')}})
+		})
+	}
+	change(&tables[1], func(tx *kv.Txn) {
+		participant.Decide(tx, nil, &basket.Decision{Commit: basket.Commit{Places: []basket.Place{{Number: 1}}}, By: 1})
+	})
+	got := map[string]byte{}
+	for _, e := range restored(t, tables, nil) {
+		got[string(e.Key)] = e.Value[0]
+	}
 	if !maps.Equal(got, map[string]byte{"committed": 'n', "undecided": 'o'}) {
 		t.Errorf("the restore gives %q", got)
+	}
+}
+
+func TestAReplyFromBeforeALossStaysOutdatedThroughRestores(t *testing.T) {
+	const loss = 7
+	for named, want := range map[uint32]basket.Standing{0: basket.Outdated, loss - 1: basket.Outdated, loss: basket.Superseded} {
+		tables, request := make([]kv.Table, 1), []byte("order")
+		change(&tables[0], func(tx *kv.Txn) {
+			sale := basket.Decision{Commit: basket.Commit{Places: []basket.Place{{Number: 1}}}, By: 1, Keep: time.Hour, LastLoss: named}
+			sale.Result.Versions = []uint64{1}
+			participant.Decide(tx, request, &sale)
+		})
+		for _, generation := range []uint32{loss, 0} {
+			entries := restored(t, tables, &Settings{Generation: generation})
+			tables = make([]kv.Table, 1)
+			change(&tables[0], func(tx *kv.Txn) {
+				for _, e := range entries {
+					tx.Restore(e)
+				}
+				if got := participant.Open(tx, request, &basket.Decision{Keep: time.Hour}); got.Standing != want || len(got.Result.Versions) != 1 {
+					t.Errorf("a request of generation %d is told %+v, after a restore from generation %d", named, got, generation)
+				}
+			})
+		}
 	}
 }

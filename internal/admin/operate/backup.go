@@ -43,6 +43,7 @@ func describeCluster(ctx context.Context, o Operator) (*admin.Transfer, *backup.
 	}
 	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers, Closed: cluster.Closed}
 	m.Settings = &backup.Settings{Lease: cluster.Lease, HealAfter: cluster.HealAfter, ResumeAfter: cluster.ResumeAfter, Version: cluster.Version}
+	m.Settings.Generation = cluster.Generation
 	m.Users, err = o.usersToSave(ctx)
 	return cluster, m, err
 }

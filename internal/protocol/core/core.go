@@ -172,6 +172,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.env = ensemble.Env{Step: &c.whole.Step, Host: &ensemble.Host{
 		Self: cfg.Self, Boot: cfg.Boot, Clock: cfg.Clock.Now, RoughTime: c.roughTime,
 		Lost:         image.lost,
+		LastLoss:     state.Name().Generation,
 		Leases:       lease.NewView(state.Cluster.Lease, now),
 		Margin:       int64(min(cmp.Or(cfg.BacklogBytes, leastMargin), leastMargin)),
 		ResumeAfter:  state.Cluster.ResumeAfter,

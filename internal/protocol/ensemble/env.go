@@ -128,6 +128,8 @@ type Host struct {
 	shortages map[quorum.NodeID]shortage
 	// Lost lists the nodes whose disks are gone for good.
 	Lost quorum.List
+	// LastLoss is the generation of the cluster's name.
+	LastLoss uint32
 	// ResumeAfter is meta.Cluster.ResumeAfter.
 	ResumeAfter time.Duration
 	// Still is zero except while the node takes part in a cut.

@@ -34,6 +34,18 @@ func (r Replies) Find(request []byte, of Fingerprint) (reply []byte, found bool)
 	return reply, found
 }
 
+// LastLoss returns that of the Basis.
+func (r Replies) LastLoss() uint32 { return r.basis.LastLoss }
+
+// SavedReply returns what Keep was given, or false for any other entry. The reply is the end of the entry's value.
+func (e *Entry) SavedReply() (of Fingerprint, reply []byte, ok bool) {
+	_, body := readReply(e.Value)
+	if !e.form().isReply() || len(body) < len(of) {
+		return of, nil, false
+	}
+	return Fingerprint(body), body[len(of):], true
+}
+
 // Keep saves a reply under a key, which must be absent. It copies both.
 func (r Replies) Keep(request []byte, of Fingerprint, reply []byte, keep time.Duration) {
 	if _, present := r.load(request); present {

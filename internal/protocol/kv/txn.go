@@ -22,6 +22,8 @@ type Basis struct {
 	Epoch uint64
 	// Generation is the ensemble's. A write of an earlier one may be missing.
 	Generation uint32
+	// LastLoss is the generation in which, as far as the node knows, any ensemble last gave up data, or zero.
+	LastLoss uint32
 	// Settled is set if every write so far is committed.
 	Settled bool
 	// ErasuresSettled is set if every delete is.

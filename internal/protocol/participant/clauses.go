@@ -38,7 +38,7 @@ func savedResult(tx *kv.Txn, request []byte, d *basket.Decision) (_ basket.Rulin
 	}
 	r := codec.NewReader(saved)
 	ruling := basket.Ruling{Standing: basket.Superseded, Result: basket.ReadResult(&r)}
-	if ruling.Result.Applied() && r.Uint() < uint64(d.LastLoss) {
+	if ruling.Result.Applied() && readDating(&r).outdated(d.LastLoss, kv.Replies{Txn: tx}.LastLoss()) {
 		ruling.Standing = basket.Outdated
 	}
 	return ruling, found
@@ -48,7 +48,9 @@ func savedResult(tx *kv.Txn, request []byte, d *basket.Decision) (_ basket.Rulin
 func saveResult(tx *kv.Txn, request []byte, d *basket.Decision) {
 	if d.Keep > 0 {
 		var room [128]byte
-		kv.Replies{Txn: tx}.Keep(request, d.Fingerprint, codec.AppendUint(d.Result.Append(room[:0]), d.LastLoss), d.Keep)
+		replies := kv.Replies{Txn: tx}
+		when := dating{named: uint64(d.LastLoss), heard: uint64(replies.LastLoss())}
+		replies.Keep(request, d.Fingerprint, when.append(d.Result.Append(room[:0])), d.Keep)
 	}
 }
 

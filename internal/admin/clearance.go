@@ -38,7 +38,7 @@ func (p *cutPart) unsearched() bool { return p.err == nil && len(p.Pinned) > 0 &
 // checkCleared is the backup command's own check, since the coordinator may run release 0.3 too. After a loss, it takes a cut that
 // is not cleared only if it had seen the cluster open beforehand. Nothing is opened while a request waits for its verdict.
 func (t *Transfer) checkCleared(ctx context.Context, made *madeCut) error {
-	if t.Generation == 0 || made.Cleared || t.seenOpen {
+	if t.Generation == 0 || made.Cleared || t.client.openIn == t.Generation {
 		return nil
 	}
 	status, err := t.client.Status(ctx, false)
@@ -48,7 +48,9 @@ func (t *Transfer) checkCleared(ctx context.Context, made *madeCut) error {
 	if slices.ContainsFunc(status.Unavailable, func(o *Outage) bool { return o.Reason == Closed }) {
 		return rpc.Refuse("%v: restart every node on this release first", errUncleared)
 	}
-	t.seenOpen = status.Available && status.Address.Name.Generation == t.Generation
+	if status.Available {
+		t.client.openIn = status.Address.Name.Generation
+	}
 	return errUncleared
 }
 

@@ -43,6 +43,8 @@ type Client struct {
 	credentials auth.Client
 	// series is zero unless the client is a Follower's: see cutClaim.
 	series uint64
+	// openIn is the latest generation in which every ensemble has been seen to serve clients: see checkCleared.
+	openIn uint32
 	// understood has the nodes whose release has been checked.
 	understood []address.Address
 }

@@ -37,8 +37,6 @@ type Transfer struct {
 	turn sync.Mutex
 	// cuts counts those that Cut has returned.
 	cuts int
-	// seenOpen says that every ensemble has been seen to serve clients since the last loss of data.
-	seenOpen bool
 
 	mu     sync.Mutex
 	latest *Leaders

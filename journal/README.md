@@ -149,6 +149,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W72](w72-a-gateways-hosts.md) | a gateway forgot its cluster when its hosts changed |
 | [W73](w73-backup-before-the-verdicts.md) | a backup from before the verdicts dropped confirmed baskets |
 | [W74](w74-other-keys-of-a-slot.md) | a command passed a hung-up caller's write of other keys |
+| [W81](w81-replies-that-outlive-a-loss.md) | a resent basket was told that it had a seat which had been lost |
 | [W82](w82-requests-that-lapse.md) | a request outlived the command that had sent it |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
 | [S26](s26-others-replies.md) | one user's saved replies were held against the others (partly open) |
@@ -200,6 +201,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R60](r60-writes-after-a-pause.md) | fresh writes were refused after a pause |
 | [R61](r61-short-timers-on-slow-disks.md) | a basket that set a short timer never committed on slow disks |
 | [R62](r62-replacement-that-pauses.md) | a replacement that paused while it was filled stayed almost empty |
+| [L6](l06-callers-without-a-name.md) | a caller that gives no name follows whichever cluster answers (open) |
 | [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |
 | [L4](l4-holds-end-in-parts.md) | a hold across slots ends in parts (partly open) |
 | [L9](l09-generations-that-leapt.md) | versions could repeat as the clock passed a generation that had leapt (partly open) |

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/prefetch"
@@ -35,6 +37,8 @@ type Relay struct {
 	Survey bool
 	// Hasty ends the call at the first CLUSTERDOWN, where others wait for the ensemble until their deadline.
 	Hasty bool
+	// Announcement, unless empty, is a reply to TUTTI.ANNOUNCE. The call ends if a node finds it void, or does not know the command.
+	Announcement string
 	// Bundle, unless empty, takes the place of Encoded, Args and Commands. It has up to 255 reads of any slots
 	// with the same leader as Slot. They are never sent again: refusals are handed over, and the call fails as soon
 	// as its node seems to have.
@@ -81,6 +85,14 @@ func joinBundles(replies [][]byte, counts []uint8) (joined [][]byte, early int) 
 	return append(joined, replies...), 0
 }
 
+// void begins the refusal of a write whose announcement no longer stands.
+const void = "TRYAGAIN void:"
+
+// endsAt reports whether a refusal that may pass ends the call all the same.
+func (r *Relay) endsAt(refusal ServerError) bool {
+	return r.Hasty && refusal.Code() == "CLUSTERDOWN" || strings.HasPrefix(string(refusal), void)
+}
+
 func (r *Relay) mayWait() bool { return r.Costly || r.Survey }
 
 // Groups is how many groups a proxy may sort its callers into.
@@ -103,7 +115,12 @@ type Sender interface {
 
 // Relay makes c a call that passes commands on. Its result is Replies.
 func (c *Call) Relay(r Relay) {
-	c.describe(kindRelay, r.Writes > 0, "TUTTI.RELAY")
+	if r.Announcement == "" {
+		c.describe(kindRelay, r.Writes > 0, "TUTTI.RELAY")
+	} else {
+		c.describe(kindRelay, r.Writes > 0, "TUTTI.ANNOUNCED")
+		addArg(c, r.Announcement)
+	}
 	protocol := "2"
 	if r.RESP3 {
 		protocol = "3"
@@ -139,6 +156,9 @@ func (c *Call) splitReplies(reply []byte) (ServerError, bool) {
 	if c.isBundle() {
 		c.split(&parser{rest: reply})
 		return "", false
+	}
+	if c.relay.Announcement != "" && bytes.HasPrefix(reply, []byte("-ERR unknown command")) {
+		return void + " this node knows no announcements", true
 	}
 	if c.relay.Commands == 1 && !c.relay.mayWait() {
 		c.Replies = append(c.Replies, reply)

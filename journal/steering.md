@@ -18,7 +18,7 @@ Only the last two were built.
 
 ## The design
 
-A node has a gateway inside it (`gateway.Embed`), with the same lines, fence and deadlines as any other. It logs in to other nodes with its caller's password, so it adds no rights, and nodes of 0.3.0 serve it. It opens as the Go client does, and such connections are
+A node has a gateway inside it (`gateway.Embed`), with the same lines, fence and deadlines as any other. It logs in to other nodes with its caller's password, so it adds no rights. It opens as the Go client does, and such connections are
 never forwarded, so nothing goes round in circles. Its connections take places from the node's clients, and at most a quarter of them.
 
 `resp/steering.go` keeps one connection's commands on one slot going one way at a time. A command that the backend turns away takes all the later ones with it, and they are forwarded in order once the earlier ones have ended.
@@ -35,10 +35,26 @@ So if *every* later command of that slot on that connection is refused, or redir
 |---|---|---|
 | The node is stopping, and has handed over. | Each slot, to its leader as of that instant | The process exits. |
 | None of its peers can reach a majority, and the connection has been refused once. | Each slot, to one fixed peer | The node closes the connection, 0.5 s after its last redirect. |
-| A *lesson*: the connection has been forwarded to one leader for 5 s. | One slot, to that leader | It lapses once the leader has changed, and nothing has been redirected for 0.5 s. |
+| A *lesson*: a read comes first on its connection, or once the leader has lasted 1 s. Or writes have been forwarded for 5 s. Or the leader runs 0.3.0. | One slot, to that leader | It lapses once the leader has changed, and nothing has been redirected for 0.5 s. |
+
+## A hang-up stays final
+
+A node sees its own clients' hang-ups, and the leader does not. In our first version a forwarded write that was on its way could apply after a read that had gone straight to the leader. We took that for a rare cost. But it breaks the promise on timeouts, and the audit showed it three times in 29 s.
+
+So a node now *announces* each run of writes, then looks for the hang-up, and only then sends the run (`resp/announcements.go`). Any other request that the leader serves in the slot voids the announcement, as does a new epoch, and the write checks that under the ensemble's lock.
+A request that follows the hang-up also follows the announcement. So it voids that, or else the write has started, and no read passes it. An announced write voids only older announcements, since it had arrived before its own.
+
+| Option | Verdict |
+|---|---|
+| Others wait for every announced write | Not built. A gateway's shared connection would stand still for each, and could hold the very write behind the waiting request. |
+| Others always void it | Not built. No write would get into a busy slot. |
+| They void the first, and a repeat asks for a *truce* | Chosen. Stock clients wait for it, and others get the refusal that they know from baskets. A truce ends when its writes have started, within 200 ms, and takes at most half of a slot's time. |
+
+A leader of 0.3.0 knows no announcements, so its slots are redirected. Gateways could announce in the same way, which would make their callers' hang-ups final by every route. But they would pay the price below at all times, and nodes pay it for a second or so.
 
 ## Wrong guesses
 
+- **Our first lessons came only after 5 s of forwarding.** Scans could miss a node for that long, and programs that find a leader by a new connection's `GET` found five.
 - **We meant to give no lessons.** We took an old map for a cost in speed only. But a client reloads its map when a node dies, and redis-py, ioredis and rueidis then wait for a redirect. Their `SCAN` and `DBSIZE` go to the nodes in the map,
   so after any restart they would miss that node's keys for ever. That is a commoner wrong answer than the one that we were fixing. This is from reading, and was not run.
 - **We meant a lesson to last as long as its connection.** It would then name a dead node for ever, and two nodes could send a client to each other.
@@ -47,10 +63,8 @@ So if *every* later command of that slot on that connection is refused, or redir
 
 ## What is left
 
-- A lesson lapses. So a pipeline still loses its order if it is redirected by one, then stalls for half a second, and the leader changes meanwhile. `resp.TestKnownW18APipelineThatStallsBetweenARedirectAndAChangeOfLeaderLosesItsOrder` shows it.
+- A lesson lapses by a timer, and nothing else can end it. A late packet of the old pipeline and a new command are the same bytes at the same time, and only the dead leader knew whether the redirect had been followed. The node must serve both, refuse both for ever, or close. So a pipeline still loses its order if it is redirected by one, then stalls for half a second, and the leader changes meanwhile. `resp.TestKnownW18APipelineThatStallsBetweenARedirectAndAChangeOfLeaderLosesItsOrder` shows it.
 - A library that changes its map between two commands for which it has not waited puts them on two connections. No server can order those.
-- A node sees its own clients' hang-ups, and the leader does not. A forwarded write that is already on its way can apply until its deadline, normally 0.2 s after it was sent. Commands at the same node wait for it, but those that go straight to the leader do not.
-  This widens [W13](w13-late-holds.md), for as long as a client's map is old. Closing it would take a second round between the two nodes, with the key held meanwhile.
 - The leader charges forwarded commands to their user, and to the forwarding node's address. Without passwords, a client can so pass for several, as it can through several gateways.
 
 ## What it cost
@@ -63,11 +77,18 @@ Five nodes and `redis-benchmark` shared four cores of a busy machine, with 32 co
 | `SET`, in pipelines of 16 | 104, 98, 99 | 94, 109, 110 | 67, 66, 71 |
 | `SET`, one at a time | 12, 11, 11 | 10, 10, 12 | 13, 11, 11 |
 
-A client now takes 5 s or more to learn a new map, where one command did it, and its scans can miss a returned node for that long. Nodes keep their stock clients' passwords in memory, as gateways do.
+Those came before the announcements. With them, one run forwarded 63,000 pipelined writes a second. Their worst case is one key that is also being read, by 32 connections. These are single runs, and no command failed.
+
+| `INCR` by 100 connections | Writes a second | Median of writes | Median of reads at the leader |
+|---|---|---|---|
+| At the leader | 30,000 | 2.8 ms | 0.2 ms |
+| Through two other nodes | 6,700 | 12 ms | 1.9 ms |
+
+A client now takes a second to learn a new map. Nodes keep their stock clients' passwords in memory, as gateways do. Whoever may write can ask for truces in any slot, and so delay its requests by up to 200 ms.
 
 ## Tests
 
-`clients.TestAClusterClientsPipelineKeepsItsOrderWhileLeadersChange` uses nine libraries. `steering_test.go`, `dismissal_test.go` and `lessons_test.go` in `resp` have the rules, and catch six planted bugs. The simulator does not run this code.
+`clients.TestAClusterClientsPipelineKeepsItsOrderWhileLeadersChange` uses nine libraries. `steering_test.go`, `announcements_test.go`, `dismissal_test.go` and `lessons_test.go` in `resp` have the rules, and `gateway.TestAHangUpAtANodeIsFinalForReadsAtTheLeader` holds a write back between two nodes. They catch eight planted bugs. The simulator does not run this code.
 
 On real processes, pipelines of up to 600 reads, writes, scripts and transactions went through handovers, pauses, a kill and the loss of a majority, once with two nodes of 0.3.0. None of about 900,000 replies was out of order.
 That run came before the lessons. Under the race detector it found one race, on a bounced request's cost.

@@ -60,6 +60,10 @@ var replyBugs = []mutant{
 		[]edit{{"redis/resp", "s.overtaken || s.guarded", "s.guarded"}}},
 	{"steering-lookup-passes-forwarded", "a lookup passes another connection's write that is being forwarded",
 		[]edit{{"redis/resp", "&& c.server.forwardedWrites.near(at).Load() == 0 &&", "&&"}}},
+	{"steering-lookup-passes-announcement", "a lookup leaves an announcement standing",
+		[]edit{{"redis/resp", "if c.server.announcements.anyIn(at) {", "if false {"}}},
+	{"steering-announcement-outlasts-leader", "an announcement stands although another node may have led since",
+		[]edit{{"redis/resp", "&& a.epoch == tx.Epoch()", ""}}},
 	{"steering-lookup-passes-redirect", "a lookup overtakes a command that has been redirected",
 		[]edit{{"redis/resp", "&& !l.lessons.has(at)", ""}}},
 }

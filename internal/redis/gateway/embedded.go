@@ -38,7 +38,7 @@ type borrowed struct {
 // Embed is resp.Config.Embed.
 func Embed(node *resp.Server) resp.Onward {
 	e := &embedded{Gateway: newGateway(Config{Log: slog.New(slog.DiscardHandler)}, node.Ledger), byLogin: map[resp.Login]*borrowed{}}
-	e.hasty = true
+	e.inNode = true
 	e.options = client.Options{TLS: node.FellowTLS, Dial: node.DialOnward}
 	e.life, e.stopBackground = context.WithCancel(context.Background())
 	e.background.Go(func() { e.pauses.run(e.life) })

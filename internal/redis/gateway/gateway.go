@@ -84,9 +84,9 @@ type Gateway struct {
 	timedOutAt [slot.Count]atomic.Int64
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
-	// hasty is client.Relay.Hasty. A node's clients have short timeouts, and replies come in order, so there a command must
-	// not wait for an ensemble that is down.
-	hasty bool
+	// inNode is set for the gateway inside a node, which announces its writes and is client.Relay.Hasty. A node's clients have
+	// short timeouts, and replies come in order, so there a command must not wait for an ensemble that is down.
+	inNode bool
 
 	// stoppedAt is nil until Stop.
 	stoppedAt      atomic.Pointer[time.Time]

@@ -60,7 +60,8 @@ type line struct {
 	costly bool
 	place  place
 	// launched is a time by which the writes of the run had been cleared.
-	launched mono.Time
+	launched   mono.Time
+	announcing announcing
 
 	call    client.Call
 	encoded []byte
@@ -96,6 +97,7 @@ func (l *line) free() {
 	l.answered, l.justAnswered = time.Time{}, false
 	l.obstacle = nil
 	l.costly = false
+	l.announcing = announcing{}
 	spareLines.Put(l)
 }
 
@@ -215,7 +217,10 @@ func (l *line) failHopeless(now time.Time) {
 	l.dropFirst(failed)
 }
 
-func (l *line) fail(f *resp.Forwarded, err *wire.Error) { l.caller.gateway.fail(f, l.answered, err) }
+func (l *line) fail(f *resp.Forwarded, err *wire.Error) {
+	l.announcing.token = ""
+	l.caller.gateway.fail(f, l.answered, err)
+}
 
 // failWhere ends the commands for which reason returns an error. No run may be under way.
 func (l *line) failWhere(reason func(*resp.Forwarded) *wire.Error) {
@@ -236,9 +241,18 @@ func (l *line) prepare(now time.Time) bool {
 	if l.call.Timeout <= 0 {
 		return false
 	}
+	if l.caller.gateway.inNode && first.Writes && l.announcing.token == "" {
+		l.prepareAnnouncement()
+		return true
+	}
 	relay := client.Relay{Slot: l.turn.Slot, Encoded: first.Encoded, RESP3: first.RESP3, ReplyLimit: first.ReplyLimit, Sender: l}
-	relay.Costly, relay.Hasty = l.costly, l.caller.gateway.hasty
-	l.length, l.writes = launchRun(l.waiting)
+	relay.Costly, relay.Hasty = l.costly, l.caller.gateway.inNode
+	relay.Announcement, l.announcing.token = l.announcing.token, ""
+	commands := l.waiting
+	if relay.Announcement != "" {
+		commands = commands[:l.announcing.covers]
+	}
+	l.length, l.writes = launchRun(commands)
 	if l.length == 0 {
 		return false
 	}
@@ -307,6 +321,10 @@ func (l *line) Prefetch() {
 
 // ended acts on the result of a run.
 func (l *line) ended() {
+	if l.announcing.asked {
+		l.announced()
+		return
+	}
 	if l.place.taken() {
 		cost := l.call.Cost
 		if l.call.Err != nil {
@@ -347,7 +365,7 @@ func (l *line) gotReplies(replies [][]byte) {
 		if sent.Fate == admission.Unknown {
 			l.fail(l.waiting[i], errUnknown)
 		} else {
-			l.justAnswered = true
+			l.justAnswered, l.announcing.tries = true, 0
 			l.caller.gateway.reply(l.waiting[i], replies[i])
 		}
 	}
@@ -389,7 +407,7 @@ func (l *line) makeRoom(tooBig *wire.Error) {
 func (l *line) notSent(err error) {
 	l.obstacle = err
 	lasting := lastingError(err)
-	if refusal := nodeError(err); l.caller.gateway.hasty && refusal != nil && refusal.Code == wire.ClusterDown {
+	if refusal := nodeError(err); l.caller.gateway.inNode && refusal != nil && refusal.Code == wire.ClusterDown {
 		lasting = refusal
 	}
 	if lasting != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // Most cluster clients reload their map only after a redirect. With none, they would pay for a hop for ever, and their scans would
@@ -24,6 +25,8 @@ const (
 	mostLessons = 64
 )
 
+var errLessonEnding = wire.Errorf(wire.TryAgain, "the slot's leader has changed just after a redirect, and this command must not overtake that one")
+
 // lessons are those of one connection, and belong to its goroutine.
 type lessons struct {
 	// served is set by its first command on keys.
@@ -32,6 +35,7 @@ type lessons struct {
 	routes *meta.Routes
 	since  time.Time
 	bySlot map[int]lesson
+	swept  time.Time
 }
 
 // followRoutes keeps pastRoutes about settledAfter old, until the shutdown.
@@ -62,14 +66,21 @@ func (all *lessons) areOverdue(routes *meta.Routes, at int, now time.Time) bool 
 	return now.Sub(all.since) >= lessonAfter
 }
 
-// begin starts a lesson, unless the slot has one or there are too many.
+func (all *lessons) haveRoom(routes *meta.Routes, now time.Time) bool {
+	if len(all.bySlot) >= mostLessons && now.Sub(all.swept) > quietAfterRedirect {
+		maps.DeleteFunc(all.bySlot, func(at int, l lesson) bool { return l.lapsed(routes, at, now) })
+		all.swept = now
+	}
+	return len(all.bySlot) < mostLessons
+}
+
+// begin starts a lesson, unless the slot has one.
 func (all *lessons) begin(routes *meta.Routes, at int, now time.Time) {
 	all.routes = nil
 	if all.bySlot == nil {
 		all.bySlot = make(map[int]lesson)
 	}
-	maps.DeleteFunc(all.bySlot, func(at int, l lesson) bool { return l.lapsed(routes, at, now) })
-	if _, has := all.bySlot[at]; !has && len(all.bySlot) < mostLessons {
+	if _, has := all.bySlot[at]; !has {
 		all.bySlot[at] = lesson{routeOf(routes, at).Node, now}
 	}
 }

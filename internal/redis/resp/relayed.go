@@ -30,6 +30,8 @@ type terms struct {
 	// shared is set if other callers' commands may be waiting behind these. A command that is not an
 	// ordinary one then gets errCostly.
 	shared bool
+	// announcement, unless nil, must still stand when a write starts.
+	announcement *announcement
 }
 
 // errCostly tells a gateway to send a command again, on a connection where it may wait for its turn.
@@ -77,7 +79,9 @@ func splitCommands(list command.Args, commands []command.Args) ([]command.Args, 
 // 2 or 3, followed by w if the connection is the caller's alone for now, so that commands may wait.
 // Then the reply is always an array, which ends with what the commands have cost, in microseconds.
 // For writes, the protocol ends with four bytes that stand for the caller.
-func (l *local) relay(args command.Args) *wire.Error {
+func (l *local) relay(args command.Args) *wire.Error { return l.relayUnder(nil, args) }
+
+func (l *local) relayUnder(a *announcement, args command.Args) *wire.Error {
 	c := l.conn
 	var one [1]command.Args
 	commands, wellFormed := splitCommands(args[3:], one[:0])
@@ -90,7 +94,7 @@ func (l *local) relay(args command.Args) *wire.Error {
 		protocol, l.tx.Pass.Caller = protocol[:at], binary.LittleEndian.Uint32(protocol[at:])
 	}
 	protocol, mayWait := bytes.CutSuffix(protocol, []byte("w"))
-	c.terms = terms{replyLimit: int(min(limit, maxReply)), shared: !mayWait}
+	c.terms = terms{replyLimit: int(min(limit, maxReply)), shared: !mayWait, announcement: a}
 	var began time.Time
 	if mayWait {
 		began = time.Now()

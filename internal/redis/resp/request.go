@@ -55,6 +55,11 @@ func (o *operation) exec(tx *kv.Txn) bool {
 		o.err = errEarlierFirst
 		return false
 	}
+	if a := o.terms.announcement; a != nil && o.writes && tx != nil && !a.stands(tx) {
+		o.err = errVoid
+		o.terms.refuse()
+		return false
+	}
 	if o.course.bound() {
 		o.err = errBounced
 		return false

@@ -94,24 +94,21 @@ type Config struct {
 type Server struct {
 	Config
 	insight
-	started    time.Time
-	clockID    string // the backend's incarnation, as clients see it
-	unserved   flags  // commands with any of these are refused
-	resources  *resources
-	lobby      *admit.Lobby
-	scripts    script.Cache
-	turnstiles turnstiles
-	plenty     plenty
-	topology   atomic.Pointer[topology]
-	closing    atomic.Bool
-	closedAt   atomic.Pointer[time.Time] // set before closing
-	running    sync.WaitGroup
-	rejections atomic.Int32 // under way
-	// onward is what Embed has returned, or nil.
-	onward          Onward
-	forwardedWrites forwardedWrites
-	pastRoutes      atomic.Pointer[meta.Routes]
-	leaving         atomic.Bool // set by Dismiss
+	started       time.Time
+	clockID       string // the backend's incarnation, as clients see it
+	unserved      flags  // commands with any of these are refused
+	resources     *resources
+	lobby         *admit.Lobby
+	scripts       script.Cache
+	turnstiles    turnstiles
+	plenty        plenty
+	announcements announcements
+	topology      atomic.Pointer[topology]
+	closing       atomic.Bool
+	closedAt      atomic.Pointer[time.Time] // set before closing
+	running       sync.WaitGroup
+	rejections    atomic.Int32 // under way
+	helm
 	// life ends when the shutdown begins.
 	life    context.Context
 	endLife context.CancelFunc

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -22,6 +23,15 @@ import (
 
 // errBounced ends the run of a request behind one that has been turned away. It is never sent.
 var errBounced = wire.Errorf(wire.TryAgain, "an earlier command is to be forwarded, and this one must follow it")
+
+// helm is what the steering of all a node's connections shares.
+type helm struct {
+	// onward is what Config.Embed has returned, or nil.
+	onward          Onward
+	forwardedWrites forwardedWrites
+	pastRoutes      atomic.Pointer[meta.Routes]
+	leaving         atomic.Bool // set by Dismiss
+}
 
 // steering is one connection's. Its methods may be called on any goroutine, and under the backend's locks.
 type steering struct {
@@ -62,9 +72,19 @@ func isStockAtNode(c *conn) bool { return !c.smart && c.server.onward != nil && 
 
 // executorFor returns where the request in hand is to run, or else its reply. It may wait.
 func executorFor(c *conn, at int) (executor, *wire.Error) {
-	if at == command.NoSlot || !isStockAtNode(c) {
+	if at == command.NoSlot || c.local == nil {
 		return c.executor, nil
 	}
+	if isStockAtNode(c) {
+		if x, err := steer(c, at); x != c.executor || err != nil {
+			return x, err
+		}
+	}
+	return c.executor, passAnnouncements(c, at)
+}
+
+// steer is executorFor for a stock client.
+func steer(c *conn, at int) (executor, *wire.Error) {
 	l, node := c.local, c.server.Backend
 	if !steers(c) {
 		if l.staysOn(at) {
@@ -104,17 +124,35 @@ func sendAway(c *conn, routes *meta.Routes, at int) *wire.Error {
 	}
 	old, first := c.server.pastRoutes.Load(), !l.lessons.served
 	l.lessons.served = true
-	if ledElsewhere(c.server.Backend, routes, at) && c.mayBeRedirected() && !l.steering.busy() {
+	away := ledElsewhere(c.server.Backend, routes, at)
+	if away && !takesAnnouncements(routes, at) {
+		if !c.mayBeRedirected() {
+			return ErrOldLeader
+		}
+		l.lessons.begin(routes, at, now)
+	} else if away && c.mayBeRedirected() && !l.steering.busy() {
 		// A new connection's first read may be asking who leads.
 		settled := first || routeOf(old, at) == routeOf(routes, at)
-		if l.lessons.areOverdue(routes, at, now) || settled && !c.call.Spec.Writes && !c.inMulti() {
+		due := l.lessons.areOverdue(routes, at, now) || settled && !c.call.Spec.Writes && !c.inMulti()
+		if due && l.lessons.haveRoom(routes, now) {
 			l.lessons.begin(routes, at, now)
 		}
 	}
-	if to, bound := l.lessons.bind(routes, at, now); bound {
+	if to, bound := l.lessons.bind(routes, at, now); bound && to == 0 {
+		return errLessonEnding
+	} else if bound {
 		return c.server.redirect(routes.State, at, to)
 	}
 	return nil
+}
+
+// ErrOldLeader refuses a command that can be neither forwarded nor redirected.
+var ErrOldLeader = wire.Errorf(wire.TryAgain, "the slot's leader runs an earlier release, to which a node forwards no writes; reload the map of slots")
+
+// takesAnnouncements reports whether the release of a slot's leader does.
+func takesAnnouncements(routes *meta.Routes, at int) bool {
+	leader := routes.State.Node(routeOf(routes, at).Node)
+	return leader == nil || leader.Versions.Newest != compat.First
 }
 
 func ledElsewhere(node Backend, routes *meta.Routes, at int) bool {
@@ -159,6 +197,9 @@ func (l *local) staysOn(at int) bool {
 // mayLookUp reports whether a read may do without executorFor, if this node leads its slot.
 func (l *local) mayLookUp(at int) bool {
 	c := l.conn
+	if c.server.announcements.anyIn(at) {
+		return false
+	}
 	return !isStockAtNode(c) || l.dismissal.routes == nil && !l.lessons.has(at) && c.server.forwardedWrites.near(at).Load() == 0 && !l.staysOn(at)
 }
 

@@ -96,6 +96,8 @@ func (s *submitted) fill(c *conn, j job) {
 	s.StartBy, s.Incarnation = c.startBy, c.incarnation
 	if j.writes && s.StartBy == 0 {
 		s.Sender = &c.sender
+	} else if j.writes && c.terms.announcement != nil {
+		s.Sender = &announcer
 	}
 	s.op.body, s.op.writes = j.body, j.writes
 	s.op.budget, s.op.loan = &c.budget, &s.replyLoan

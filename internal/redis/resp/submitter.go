@@ -114,7 +114,7 @@ func (b *submitter) ready(requests []*submitted) []*submitted {
 // try again. So that one is soon refused, and then the result is true.
 func (b *submitter) refusedAtGate(req *submitted) bool {
 	turnstile := b.conn.server.turnstileOf(req.Slot)
-	if req.Sender != nil {
+	if req.Sender != nil && req.StartBy == 0 {
 		turnstile.awaitGate()
 	}
 	if req.StartBy == 0 || turnstile.gateOpensSoon() {

@@ -249,7 +249,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W15](w15-late-hold-of-other-seats.md) | the box office gave away a seat that it had sold |
 | [W16](w16-restore-advised-a-wipe.md) | a restore that had finished advised wiping its cluster |
 | [W17](w17-commands-to-another-cluster.md) | the operator's commands went to whichever cluster answered first (open only on loopback, where a name is optional) |
-| [W18](w18-scattered-pipelines.md) | a node that was cut off scattered a pipeline over its peers (a change of leader is open) |
+| [W18](w18-scattered-pipelines.md) | redirects scattered a pipeline (partly open) |
 | [W19](w19-late-batch-of-a-restore.md) | a late batch of a restore brought back deleted keys |
 | [W20](w20-a-shared-token.md) | two containers shared a token, and an old disk voted |
 | [W21](w21-a-second-init.md) | `init` succeeded again on nodes that a cluster was looking for (open for new machines that no member has reached) |

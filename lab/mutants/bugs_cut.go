@@ -21,5 +21,9 @@ var cutBugs = []mutant{
 	{"cut-rests-after-a-freeze", "a node that slept through a cut begins its rest when it wakes",
 		[]edit{{"protocol/core", "ended := min(env.Now, s.due)", "ended := env.Now"}}},
 	{"cuts-without-rest", "whoever may take backups can pause writes all the time",
-		[]edit{{"protocol/core", "+ restPerPause*r.window.Length()", ""}}},
+		[]edit{{"protocol/core", "restPerPause*r.pause", "0"}}},
+	{"cut-overtaken", "a pin counts although a later write was committed before its window closed",
+		[]edit{{"protocol/ensemble", "return pin.lead.committed > pin.seq", "return false"}}},
+	{"cut-pauses-throughout", "writes wait for the whole of a distant node's window",
+		[]edit{{"protocol/core", "min(w.Length(), env.Leases.Period()/2)", "w.Length()"}}},
 }

@@ -18,11 +18,16 @@ import (
 
 // RunBackups is Run with somebody who asks for cuts all the time. Every ensemble that a node pins must be
 // as it was at the cut's instant, whether or not the other nodes do their part.
-func RunBackups(seed uint64, trace io.Writer) Result {
+func RunBackups(seed uint64, trace io.Writer) Result { return runBackups(seed, trace, 1.0/8) }
+
+// RunDistantBackups is RunBackups with a coordinator so far away that most windows outlast the pause of writes.
+func RunDistantBackups(seed uint64, trace io.Writer) Result { return runBackups(seed, trace, 1.0/2) }
+
+func runBackups(seed uint64, trace io.Writer, distance float64) Result {
 	w := newSeededWorld(seed, trace)
 	return w.try(func() {
 		w.found()
-		b := &backups{w: w}
+		b := &backups{w: w, distance: distance}
 		b.carryOn()
 		w.suffer()
 		b.over = true
@@ -37,6 +42,8 @@ type backups struct {
 	over bool
 	cuts uint64
 	pins []pinned
+	// distance is the longest that its messages take, in leases.
+	distance float64
 }
 
 type pinned struct {
@@ -45,6 +52,8 @@ type pinned struct {
 	keys     kv.Snapshot
 	// instant is the true time of the cut.
 	instant time.Duration
+	// long is set if the window was longer than writes may wait.
+	long bool
 }
 
 func (b *backups) carryOn() {
@@ -54,7 +63,7 @@ func (b *backups) carryOn() {
 	}
 	w.after(w.upTo(w.leases(3)), b.carryOn)
 	if w.stormy {
-		b.cut(w.nodes, w.upTo(w.leases(1.5)), w.upTo(w.lease/8), pick[time.Duration](w.rand, -maxDrift, 0, maxDrift))
+		b.cut(w.nodes, w.upTo(w.leases(1.5)), w.upTo(w.leases(b.distance)), pick[time.Duration](w.rand, -maxDrift, 0, maxDrift))
 	}
 }
 
@@ -70,7 +79,7 @@ func (b *backups) cut(nodes []*node, notice, delay, drift time.Duration) {
 		take := func(keys core.Pinned) {
 			for _, ensemble := range slices.Sorted(maps.Keys(keys)) {
 				w.note(n, "ensemble pinned", ensemble, instant)
-				b.pins = append(b.pins, pinned{n, ensemble, keys[ensemble], instant})
+				b.pins = append(b.pins, pinned{n, ensemble, keys[ensemble], instant, probe.Window(read(instant)).Length() > w.lease/2})
 				if whole[ensemble] = keys[ensemble]; len(whole) == w.ensembles {
 					w.reach("whole cut")
 					w.market.restore(whole, instant)
@@ -173,6 +182,7 @@ func (f *follower) reaches(pin kv.Snapshot) bool {
 
 // checkPin requires just the writes that took effect, and had started by the instant. So whatever a client
 // had been shown by then is in the cut, and nothing that it can have done because of something that is not.
+// After a long window, it may lack a write that had started, but is later than all that clients had been shown.
 func (b *backups) checkPin(p pinned, final map[int]kv.Seq) {
 	w, receipts := b.w, map[int]bool{}
 	for e := range p.keys.All() {
@@ -180,13 +190,22 @@ func (b *backups) checkPin(p pinned, final map[int]kv.Seq) {
 			receipts[int(binary.BigEndian.Uint32(e.Key[1:]))] = true
 		}
 	}
-	l := w.ledger(p.ensemble)
+	l, shown := w.ledger(p.ensemble), kv.Seq(0)
+	for _, r := range l.requests {
+		if r.done() && r.endedAt <= p.instant {
+			shown = slices.Max(slices.Concat([]kv.Seq{shown}, r.seen, r.left))
+		}
+	}
 	for _, r := range l.requests {
 		if r.version <= kv.FirstSeq(l.views[0].Generation) {
 			continue // Its generation was given up.
 		}
 		_, applied := final[r.id]
-		if before := r.ranAt <= p.instant; receipts[r.id] != (applied && before) {
+		before := r.ranAt <= p.instant
+		if p.long && !receipts[r.id] {
+			before = r.version <= shown
+		}
+		if receipts[r.id] != (applied && before) {
 			w.fail("cut is not of one instant: %v pinned ensemble %d for %.6fs; %v ran at %.6fs, took effect: %t, is in the cut: %t",
 				p.node, p.ensemble, p.instant.Seconds(), r, r.ranAt.Seconds(), applied, receipts[r.id])
 		}

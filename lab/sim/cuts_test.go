@@ -125,3 +125,35 @@ func TestAnOrderThatComesLatePinsNothing(t *testing.T) {
 		s.require(!pinned, "a write from after the instant is in a cut")
 	})
 }
+
+func TestDistantBackupSeeds(t *testing.T) {
+	t.Parallel()
+	playSeeds(t, RunDistantBackups, "TraceDistantBackups", 150, []string{"ensemble pinned", "whole cut"})
+}
+
+func TestTraceDistantBackups(t *testing.T) { replay(t, RunDistantBackups) }
+
+// A write comes as the window opens, and starts after half a lease. Only a slow commit falls after the window.
+func TestAWindowThatOutlastsThePauseCountsUnlessAWriteIsCommittedInIt(t *testing.T) {
+	t.Parallel()
+	for _, slowCommit := range []bool{true, false} {
+		onStage(t, 3, 3, func(s *story, cast []*node) {
+			n, pinned := cast[0], false
+			if quick := s.latency; slowCommit {
+				s.latency = s.lease / 4
+				defer func() { s.latency = quick }()
+			}
+			n.step(func() {
+				from := n.clock.Now().Add(time.Millisecond)
+				err := errors.Join(n.core.Cuts.Reserve(1, false),
+					n.core.Cuts.Order(1, n.bootID, cuts.Window{From: from, Until: from.Add(s.leases(0.62))}, func(p core.Pinned) { _, pinned = p[0] }))
+				s.require(err == nil, "the order is refused: %v", err)
+			})
+			s.pass(2 * time.Millisecond)
+			write := s.write(n, 0)
+			s.pass(s.lease)
+			s.require(write.ranAt-write.beganAt <= s.leases(0.52), "the write waited for %v", write.ranAt-write.beganAt)
+			s.require(pinned == slowCommit, "the commit is slow: %v; the pin counts: %v", slowCommit, pinned)
+		})
+	}
+}

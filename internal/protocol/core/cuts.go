@@ -17,15 +17,20 @@ var (
 	ErrCutTooSoon    = errors.New("it is taking part in another backup, or has only just done so")
 	ErrCutUnreserved = errors.New("it has restarted, or has given way to another backup")
 	ErrCutLate       = errors.New("the order came too late")
-	ErrCutTooLong    = errors.New("it answers so slowly that its writes would wait for longer than in a failover")
+	ErrCutTooLong    = errors.New("it answers so slowly that its clock cannot be read closely enough")
 )
 
 const (
 	// reservationLife is how long a node waits for its window, beyond one lease. It allows for a few calls to a node that is frozen.
 	reservationLife = 5 * time.Second
-	// After a cut, a node rests for as long as it was reserved, and for restPerPause times its window. So however
+	// After a cut, a node rests for as long as it was reserved, and for restPerPause times its pause. So however
 	// often backups are asked for, half of the time is left to handovers, and 95% to writes.
 	restPerPause = 20
+	// A distant node must yet be ready for a follower's next cut. So the rest for a pause ends a cycle after the
+	// reservation began, provided that this is cyclePerPause times the pause, which leaves 90% to writes.
+	cycle, cyclePerPause = 1800 * time.Millisecond, 10
+	// longestWindow, in leases, is over twice what a round trip of a whole lease needs.
+	longestWindow = 3
 	// longestReservation is the most of one that counts towards the rest. A longer one means that some node was
 	// frozen, and resting for as long again would keep a backup that follows waiting after the fault had passed.
 	longestReservation = time.Second
@@ -53,13 +58,22 @@ type reservation struct {
 	// done is nil until the order has come, and pinned until the window has opened.
 	done        func(Pinned)
 	window      cut.Window
+	pause       time.Duration
 	pinned      Pinned
 	unconfirmed []pin
+	// exposed is set while writes go on although the window is open.
+	exposed bool
 }
 
 type pin struct {
 	ensemble.Pin
 	peer *hosted
+}
+
+func (p pin) overtaken() bool {
+	p.peer.mu.Lock()
+	defer p.peer.mu.Unlock()
+	return p.Overtaken()
 }
 
 func newCuts(c *Core) Cuts { return Cuts{core: c, due: mono.Never, restsUntil: map[bool]mono.Time{}} }
@@ -79,8 +93,9 @@ func (s *Cuts) Reserve(id uint64, urgent bool) error {
 	return nil
 }
 
-// Order has the node's leaders hold still during a window of its clock. Soon after that, done gets the keys of
-// those that were sure to lead throughout. It is called once unless there is an error, and must not block.
+// Order has the node's leaders hold still during a window of its clock, but for half a lease at most. Soon after the window,
+// done gets the keys of those that were sure to lead throughout, and to show no later write.
+// It is called once unless there is an error, and must not block.
 func (s *Cuts) Order(id uint64, boot quorum.Boot, w cut.Window, done func(Pinned)) error {
 	s.core.begin()
 	defer s.core.end()
@@ -90,10 +105,10 @@ func (s *Cuts) Order(id uint64, boot quorum.Boot, w cut.Window, done func(Pinned
 		return ErrCutUnreserved
 	case env.Now >= w.From:
 		return ErrCutLate
-	case w.Length() <= 0 || w.Length() > env.Leases.Period()/2 || w.From > s.due:
+	case w.Length() <= 0 || w.Length() > longestWindow*env.Leases.Period() || w.From > s.due:
 		return ErrCutTooLong
 	}
-	r.done, r.window = done, w
+	r.done, r.window, r.pause = done, w, min(w.Length(), env.Leases.Period()/2)
 	env.Still.From, s.due = w.From, w.From
 	return nil
 }
@@ -122,13 +137,20 @@ func (s *Cuts) advance() {
 	if r.pinned == nil {
 		s.pinLeaders()
 	}
-	if env.Now < window.Until {
-		s.due = window.Until
+	if resume := window.From.Add(r.pause); env.Now < resume {
+		s.due = resume
 		return
 	}
 	if env.Still.From != 0 {
 		env.Still.From = 0
 		s.wakeLeaders()
+	}
+	if env.Now < window.Until {
+		s.due, r.exposed = window.Until, true
+		return
+	}
+	if r.exposed {
+		r.exposed, r.unconfirmed = false, slices.DeleteFunc(r.unconfirmed, pin.overtaken)
 	}
 	r.unconfirmed = slices.DeleteFunc(r.unconfirmed, func(p pin) bool {
 		p.peer.mu.Lock()
@@ -174,9 +196,11 @@ func (s *Cuts) finish() {
 	env, r := &s.core.env, s.current
 	// A node that has slept past its step has rested since then.
 	ended := min(env.Now, s.due)
-	s.restsUntil[r.urgent] = ended.Add(min(ended.Sub(r.since), longestReservation) + restPerPause*r.window.Length())
+	forHandovers := ended.Add(min(ended.Sub(r.since), longestReservation))
+	forWrites := min(forHandovers.Add(restPerPause*r.pause), r.since.Add(max(cycle, cyclePerPause*r.pause)))
+	s.restsUntil[r.urgent] = max(forHandovers, forWrites)
 	if r.pinned != nil {
-		s.core.cfg.Log.Debug("held writes still for a backup", "for", r.window.Length().Round(10*time.Microsecond), "ensembles", len(r.pinned))
+		s.core.cfg.Log.Debug("held writes still for a backup", "for", r.pause.Round(10*time.Microsecond), "ensembles", len(r.pinned))
 	}
 	s.current, s.due, env.Still = nil, mono.Never, ensemble.Stillness{}
 	s.wakeLeaders()

@@ -3,6 +3,9 @@
 // No node can tell when that instant comes, but each can be given a Window on its own clock that is sure to
 // contain it. A leader that starts no write during its window has, all that time, the state that it has at
 // the instant. So the nodes do not wait for each other, and one that freezes lengthens nobody's pause.
+//
+// A distant node's window is longer than writes may wait. They start again before it closes, which is harmless
+// unless one is also committed by then. That takes a round trip too, so the distance itself covers the rest.
 package cut
 
 import (

@@ -9,7 +9,7 @@ import (
 // Stillness is what a cut asks of a node's leaders. The root is no part of a cut, and ignores it.
 type Stillness struct {
 	// From, unless zero, is from when they start no write. The node clears it once it has pinned their keys and
-	// the window has closed. The time alone would not do, since a lane can step before the node has done either.
+	// the pause is over. The time alone would not do, since a lane can step before the node has done either.
 	From mono.Time
 	// KeepsLeaders puts off the handovers of a node that is fit to lead. A cut fails if one leader of
 	// thousands changes, so none would succeed during a rebalance.
@@ -48,3 +48,6 @@ func (pin Pin) Confirmed(now mono.Time) bool {
 	p := pin.lead.peer
 	return p.lead == pin.lead && p.serving(now) && pin.lead.committed >= pin.seq
 }
+
+// Overtaken reports whether a later write has been committed. Until then, no client can have seen one.
+func (pin Pin) Overtaken() bool { return pin.lead.committed > pin.seq }

@@ -57,6 +57,9 @@ func (t *Transfer) makeCut(ctx context.Context, path string) (*madeCut, error) {
 				return nil, err
 			}
 			if err = t.checkCleared(ctx, made); err == nil {
+				if s := made.Settings; s != nil {
+					t.HealAfter, t.ResumeAfter = s.HealAfter, s.ResumeAfter
+				}
 				return made, nil
 			}
 			t.hold(ctx, made, 0, 0).Release()

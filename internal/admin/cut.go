@@ -38,11 +38,6 @@ const (
 	peerClockPath   = "/member/v1/cut/clock"
 	peerOrderPath   = "/member/v1/cut/order"
 	peerDropCutPath = "/member/v1/cut/drop"
-
-	// probes is how often each clock is read. The quickest reading counts.
-	probes = 3
-	// The orders get leastNotice to arrive, beyond the time that all probes took. A fifth of the notice is added to the pause.
-	leastNotice = 5 * time.Millisecond
 )
 
 // madeCut says where the keys of a cut are kept.
@@ -61,6 +56,8 @@ type madeCut struct {
 	Generation uint32 `json:"generation,omitzero"`
 	// Cleared says that every node with keys in the cut has given a clearance, and that the coordinator has checked those.
 	Cleared bool `json:"cleared,omitzero"`
+	// Settings is the latest of the nodes' cutResults.
+	Settings *changeable `json:"settings,omitzero"`
 }
 
 // cutter makes one cut at a time for admins, and one for others.
@@ -91,9 +88,12 @@ type cutting struct {
 // cutPart is one node's part in an attempt.
 type cutPart struct {
 	*meta.Node
-	asked bool
-	probe cut.Probe
-	boot  quorum.Boot
+	// led is set if it was known to lead when the attempt began.
+	led, asked bool
+	// reserving is how long the call that reserved it took.
+	reserving time.Duration
+	probe     cut.Probe
+	boot      quorum.Boot
 	cutResult
 	// err is why it has dropped out.
 	err error
@@ -160,19 +160,16 @@ func partsOf(nodes []*meta.Node) (parts []*cutPart) {
 }
 
 func (c *cutting) attempt(ctx context.Context, lateness int) (*madeCut, error) {
+	for _, p := range c.parts {
+		p.led = c.leads(p)
+	}
 	if err := c.reserve(ctx); err != nil {
 		return nil, err
 	}
 	lease := c.node.Meta().Cluster.Lease
 	wait.For(ctx, lease/8) // for the handovers that are under way
 
-	began := c.node.Now()
-	if c.each(ctx, 0, c.readClock); c.node.Now().Sub(began) > lease/2 {
-		// Some node has paused, or dropped out. Old readings would make every window long, or too long.
-		began = c.node.Now()
-		c.each(ctx, 0, c.readClock)
-	}
-	notice := min((leastNotice+c.node.Now().Sub(began))<<lateness, lease)
+	notice := c.readClocks(ctx, lateness)
 	instant := c.node.Now().Add(notice)
 	// The time is read now, since a silent node may keep the coordinator waiting for seconds after the instant.
 	wall := c.node.TimeOfDay()
@@ -180,6 +177,11 @@ func (c *cutting) attempt(ctx context.Context, lateness int) (*madeCut, error) {
 		wall += kv.Wall(notice.Microseconds())
 	}
 	c.each(ctx, notice+3*lease, func(ctx context.Context, p *cutPart) error {
+		ctx, stop := c.untilDeposed(ctx, p)
+		defer stop()
+		if err := c.refresh(ctx, p, instant, lateness); err != nil {
+			return err
+		}
 		err := c.peers.Call(ctx, p.PeerAddr, peerOrderPath, cutOrder{c.ID, p.boot, p.probe.Window(instant)}, &p.cutResult)
 		if p.Late {
 			return core.ErrCutLate
@@ -196,13 +198,14 @@ func (c *cutting) attempt(ctx context.Context, lateness int) (*madeCut, error) {
 func (c *cutting) reserve(ctx context.Context) error {
 	reserve := func(caller rpc.Caller) func(context.Context, *cutPart) error {
 		return func(ctx context.Context, p *cutPart) error {
-			var reading clockReading
-			if err := caller.Call(ctx, p.PeerAddr, peerClockPath, nil, &reading); err != nil {
+			probe, _, err := c.probe(ctx, caller, p)
+			if err != nil {
 				return err
 			}
 			p.asked = true
-			request := reserveRequest{c.cutClaim, reading.Now.Add(c.patienceWith(p))}
-			return caller.Call(ctx, p.PeerAddr, peerReservePath, request, nil)
+			err = caller.Call(ctx, p.PeerAddr, peerReservePath, reserveRequest{c.cutClaim, probe.Read.Add(c.patienceWith(p))}, nil)
+			p.reserving = c.node.Now().Sub(probe.Answered)
+			return err
 		}
 	}
 	for _, p := range c.parts {
@@ -240,31 +243,29 @@ func (c *cutting) leads(p *cutPart) bool {
 
 // patienceWith is short for a node that is not known to lead, as one that froze a moment ago.
 func (c *cutting) patienceWith(p *cutPart) time.Duration {
-	usual := answerTimeout(p.Node, len(c.parts))
-	if c.leads(p) {
-		return usual
+	usual, lease := answerTimeout(p.Node, len(c.parts)), c.node.Meta().Cluster.Lease
+	if c.leads(p) && !p.Down {
+		return max(usual, 4*lease) // To connect with TLS and reserve takes four round trips.
 	}
-	return min(usual, c.node.Meta().Cluster.Lease+time.Duration(len(c.parts))*reportTimePerNode)
+	return min(usual, lease+time.Duration(len(c.parts))*reportTimePerNode)
+}
+
+// untilDeposed ends the wait for a leader that has frozen, as soon as others lead all its ensembles.
+func (c *cutting) untilDeposed(ctx context.Context, p *cutPart) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	if p.led {
+		go func() {
+			defer cancel()
+			for wait.For(ctx, c.node.Meta().Cluster.Lease/4) && c.leads(p) {
+			}
+		}()
+	}
+	return ctx, cancel
 }
 
 func (p *cutPart) refusal() error {
 	if refusal, ok := errors.AsType[*rpc.Error](p.err); ok && refusal.Code == http.StatusTooManyRequests {
 		return fmt.Errorf("node %s: %v", p.Name, refusal)
-	}
-	return nil
-}
-
-func (c *cutting) readClock(ctx context.Context, p *cutPart) error {
-	for i := range probes {
-		var reading clockReading
-		asked := c.node.Now()
-		if err := c.peers.Call(ctx, p.PeerAddr, peerClockPath, nil, &reading); err != nil {
-			return err
-		}
-		probe := cut.Probe{Asked: asked, Answered: c.node.Now(), Read: reading.Now}
-		if i == 0 || probe.RoundTrip() < p.probe.RoundTrip() {
-			p.probe, p.boot = probe, reading.Boot
-		}
 	}
 	return nil
 }
@@ -296,6 +297,7 @@ func (c *cutting) collect(instant mono.Time, wall kv.Wall) (*madeCut, error) {
 		for _, id := range p.Pinned {
 			made.Holders[id] = len(made.Nodes)
 		}
+		made.Settings = made.Settings.orLater(p.Settings)
 		made.Nodes, made.Generation = append(made.Nodes, address.Of(p.Node)), max(made.Generation, p.Generation)
 	}
 	missing := slices.Index(made.Holders, -1)
@@ -310,8 +312,12 @@ func (c *cutting) collect(instant mono.Time, wall kv.Wall) (*madeCut, error) {
 	}
 	if leaders := c.node.Routes().Leaders; missing < len(leaders) {
 		for _, p := range c.parts {
-			if p.ID == leaders[missing].Node && p.err != nil {
+			switch {
+			case p.ID != leaders[missing].Node:
+			case p.err != nil:
 				return nil, fmt.Errorf("node %s, which leads ensemble %d: %v", p.Name, missing, p.err)
+			case p.probe.Window(instant).Length() > c.node.Meta().Cluster.Lease/2:
+				return nil, fmt.Errorf("node %s, which leads ensemble %d, is so far away or so slow that its writes would wait for over half a lease", p.Name, missing)
 			}
 		}
 	}

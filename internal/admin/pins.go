@@ -17,6 +17,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/cut"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -80,8 +81,22 @@ type cutResult struct {
 	Late   bool
 	// Generation is that of the earliest meta.Name under which the pinned keys may be saved.
 	Generation uint32 `json:",omitzero"`
-	// Clearance is nil from a node of release 0.3.
-	Clearance *clearance `json:",omitzero"`
+	// These are nil from a node of release 0.3.
+	Clearance *clearance  `json:",omitzero"`
+	Settings  *changeable `json:",omitzero"`
+}
+
+// changeable is the settings of `tutti set`, as a node has them at some revision of its metadata.
+type changeable struct {
+	Revision               meta.Revision
+	HealAfter, ResumeAfter time.Duration
+}
+
+func (c *changeable) orLater(other *changeable) *changeable {
+	if c == nil || other != nil && other.Revision > c.Revision {
+		return other
+	}
+	return c
 }
 
 // cutName is the argument of the calls that keep and drop a cut. Its id is a secret of the backup that asked for it.
@@ -205,6 +220,7 @@ func (p *pins) order(ctx context.Context, o cutOrder) (result cutResult, err err
 		return result, err
 	}
 	state := p.node().Meta()
+	result.Settings = &changeable{state.Revision, state.Cluster.HealAfter, state.Cluster.ResumeAfter}
 	result.Generation = state.Name().Generation
 	if pinnedIn > state.Cluster.Generation {
 		result.Generation = max(result.Generation, pinnedIn)

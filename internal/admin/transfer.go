@@ -29,7 +29,7 @@ const (
 // Transfer moves keys to and from ensembles' leaders, and follows them as they change. It is
 // safe for concurrent use, and has its Client to itself meanwhile.
 type Transfer struct {
-	// Leaders is the cluster as it was at the start.
+	// Leaders is the cluster as it was at the start, by one node's word. Each cut brings its settings up to date.
 	*Leaders
 	client *Client
 	caller rpc.Caller

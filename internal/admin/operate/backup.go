@@ -21,7 +21,11 @@ func (o Operator) Backup(ctx context.Context, dir string) error {
 		return err
 	}
 	bar, began := newBar(o, "ensembles", m.Ensembles), time.Now()
-	err = backup.Save(ctx, dir, m, cluster.Clock(ctx), cluster.Cut, bar.show)
+	cut := func(ctx context.Context) (backup.Cut, error) {
+		defer refreshSettings(m, cluster)
+		return cluster.Cut(ctx)
+	}
+	err = backup.Save(ctx, dir, m, cluster.Clock(ctx), cut, bar.show)
 	if bar.end(); err == nil {
 		o.say("Saved %s to %s in %v.", contents(m), dir, time.Since(began).Round(time.Millisecond))
 		warnOfClosedSlots(o, m)
@@ -46,6 +50,11 @@ func describeCluster(ctx context.Context, o Operator) (*admin.Transfer, *backup.
 	m.Settings.Generation = cluster.Generation
 	m.Users, err = o.usersToSave(ctx)
 	return cluster, m, err
+}
+
+// refreshSettings follows a cut, since the node that described the cluster may be cut off from the root.
+func refreshSettings(m *backup.Manifest, cluster *admin.Transfer) {
+	m.Settings.HealAfter, m.Settings.ResumeAfter = cluster.HealAfter, cluster.ResumeAfter
 }
 
 // warnOfClosedSlots keeps an operator from replaying only what was sold after the backup's time.

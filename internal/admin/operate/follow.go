@@ -108,6 +108,7 @@ func (f *follower) step(ctx context.Context) error {
 	}
 	return cluster.Step(ctx, f.archive.Base(), f.failures, func(step backup.Step) error {
 		made := time.Now()
+		refreshSettings(m, cluster)
 		err := f.archive.Add(ctx, name, *m, step)
 		if err == nil {
 			f.fresh.Store(&made)

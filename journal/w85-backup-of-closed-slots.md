@@ -15,4 +15,5 @@ Recording a time from which to replay was rejected too, since nobody knows how o
 
 **Test.** `operate.TestABackupOfClosedSlotsSaysThatItLacksEarlierSales`.
 
-**Cost.** One optional field in the manifest. Release 0.3.0 neither writes nor shows it, and a node of that release does not report closed slots.
+**Cost.** Such a backup has format 3, so release 0.3.0, which could not show the warning, refuses it. All others keep format 2 (`backup.TestOnlyABackupOfClosedSlotsHasFormatThree`).
+A node of that release does not report closed slots.

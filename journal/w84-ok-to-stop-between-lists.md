@@ -1,4 +1,4 @@
-# `ok-to-stop` ignored the lists in the middle of a move
+# W84: `ok-to-stop` ignored the lists in the middle of a move
 
 **Found by** an independent test of the operator's tools, from reading the code. A unit test then showed it. It has not been seen on real processes.
 

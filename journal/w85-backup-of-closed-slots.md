@@ -1,4 +1,4 @@
-# A backup of closed slots passed for a complete one
+# W85: a backup of closed slots passed for a complete one
 
 **Found by** an independent test of backups, from reading the code.
 

@@ -1,4 +1,4 @@
-# `tutti resolve` showed a confirm as no change
+# W86: `tutti resolve` showed a confirm as no change
 
 **Found by** an independent test of the operator's tools, from reading the code.
 

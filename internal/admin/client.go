@@ -170,6 +170,7 @@ func (c *Client) call(ctx context.Context, path string, in, out any) error {
 	if err := c.choose(ctx, true); err != nil {
 		return err
 	}
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if c.series != 0 {
@@ -183,8 +184,21 @@ func (c *Client) call(ctx context.Context, path string, in, out any) error {
 	}
 	if err != nil {
 		c.passOver()
+		if (path == latestUsersPath || path == commandPath) && time.Since(began) >= commandTimeout {
+			c.useConnected(ctx)
+		}
 	}
 	return err
+}
+
+// useConnected changes to a node that reaches the root, if any does. Each that is cut off would take commandTimeout to say so.
+func (c *Client) useConnected(ctx context.Context) {
+	ctx, found := context.WithCancel(ctx)
+	defer found()
+	askAll(ctx, c.caller, slices.Clone(c.addrs[:len(c.addrs)-1]), latestUsersPath, func(at address.Address, _ struct{}) {
+		c.use(at)
+		found()
+	})
 }
 
 // send calls the node in use. A request that changes the cluster lapses there before ctx's deadline.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -55,7 +56,28 @@ func (c *Client) Status(ctx context.Context, details bool) (*Status, error) {
 	if err != nil || status.Available {
 		return status, err
 	}
-	return c.bestSide(ctx, status, details), nil
+	status = c.bestSide(ctx, status, details)
+	c.noteOtherDirectories(ctx, status)
+	return status, nil
+}
+
+// noteOtherDirectories corrects the advice to start a node, if one that is not that member answers at its address.
+func (c *Client) noteOtherDirectories(ctx context.Context, s *Status) {
+	missed := map[address.Address]string{}
+	for _, n := range s.Nodes {
+		if !slices.ContainsFunc(s.Nodes, func(m *NodeStatus) bool { return m.Addr == n.Addr && (m.Up || m.CutOff) }) {
+			missed[n.Addr] = n.Name
+		}
+	}
+	anyCluster, running := c.caller, map[string]bool{}
+	anyCluster.Cluster = 0
+	askAll(ctx, anyCluster, slices.Collect(maps.Keys(missed)), healthPath, func(at address.Address, _ health) { running[missed[at]] = true })
+	for _, o := range s.Unavailable {
+		if who := slices.DeleteFunc(slices.Clone(o.WaitingFor), func(name string) bool { return !running[name] }); len(who) > 0 {
+			o.Remedy = "A node is already running in place of " + strings.Join(who, ", ") + ", but not as that member. Unless it is still starting, " +
+				"it has another data directory: stop it, and check its --data and that its volume is mounted. " + o.Remedy
+		}
+	}
 }
 
 // oneSide returns the status as the first node that answers sees it.

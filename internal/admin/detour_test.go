@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/network/address"
+)
+
+func TestOnlyOneNodeThatIsCutOffFromTheRootIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	var nodes []address.Address
+	for i := range 4 {
+		nodes = append(nodes, serving(t, func(w http.ResponseWriter, r *http.Request) {
+			if i < 3 && r.URL.Path == latestUsersPath {
+				wait.For(r.Context(), commandTimeout)
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			w.Write([]byte(`{"member":true}`))
+		}))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := clientOf(t, nodes...).Users(ctx, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestStatusSaysThatAMissedNodeRunsOnAnotherDirectory(t *testing.T) {
+	var none *health
+	empty := new(health)
+	says := &map[string]any{
+		"member":      true,
+		"nodes":       []*NodeStatus{{Name: "n2", Addr: fakeNode(t, &empty)}, {Name: "n3", Addr: fakeNode(t, &none)}},
+		"unavailable": []*Outage{{WaitingFor: []string{"n2", "n3"}}, {WaitingFor: []string{"n3"}}},
+		"cluster":     "1",
+	}
+	s, err := clientOf(t, fakeNode(t, &says)).Status(t.Context(), false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if both, dead := s.Unavailable[0].Remedy, s.Unavailable[1].Remedy; !strings.Contains(both, "running in place of n2, but") || dead != "" {
+		t.Errorf("the remedies are %q and %q", both, dead)
+	}
+}

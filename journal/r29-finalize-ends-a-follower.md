@@ -11,3 +11,5 @@
 **Cost.** None known.
 
 **What remains.** Every node forgets a follower that has been out of reach for 15 s.
+A longer memory would only move that line, since a follower that is out of reach looks like one that was stopped for good, and each of those would then hold up an upgrade for as long.
+The old command's exit cannot be changed. It says why, and its last cut stays whole.

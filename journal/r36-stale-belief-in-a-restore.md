@@ -11,3 +11,5 @@
 **Test.** `admin.TestARestoreIsOverOnceAnyNodeSaysSo`.
 
 **Cost.** A restore begins with one more call to each node. A backup's `--heal-after` and `--resume-after` still come from one node, and may be out of date if that is cut off.
+
+**The second fix.** Each node now returns those settings with its part of a cut, and the backup records the ones of the latest revision (`admin.TestACutHasTheLatestSettingsOfAnyNode`). Nodes of release 0.3.0 return none.

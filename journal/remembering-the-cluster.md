@@ -29,3 +29,7 @@ The Go client writes no files. `Options.AcceptName` is how the gateway does this
 
 **Cost.** One small file for each data directory and each gateway, synced once. A script that deletes its nodes' directories and runs `init` at the same paths, or restarts a nameless gateway beside a new cluster,
 must set `XDG_STATE_HOME` to a directory that it deletes too.
+
+**Why a deleted directory is not told from a missing volume.** Such a script starts a node with the same user, name, address and path, and the directory and its parent are gone. A volume that is not mounted leaves exactly that.
+Recording the directory's file system, and forgetting the cluster if the empty one is on the same, would tell the two apart. But it would drop the guard for a directory that was moved aside, or wiped by mistake, while the other members still hold the sales.
+Keying by the network namespace, as gateways do, would not help a script that stays in one, and would forget the cluster at a reboot, which is when volumes go missing.

@@ -22,7 +22,7 @@ func backupCommand() *cobra.Command {
 		Long: `Copy a live cluster's keys to a new directory. The read-only password is enough.
 
 The backup is one instant of the whole cluster, and has everything that was acknowledged before
-it began. Writes wait for a few milliseconds around that instant. Leaders may fail meanwhile.
+it began. Writes wait for about a round trip between nodes at that instant. Leaders may fail meanwhile.
 
 With --follow it runs until it is stopped, and saves such an instant, a cut, every two seconds.
 It saves only what has changed. Started again with the same directory, it carries on.`,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/core"
 	cuts "github.com/brightgate/tutti/internal/protocol/cut"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func TestBackupSeeds(t *testing.T) {
@@ -133,27 +134,42 @@ func TestDistantBackupSeeds(t *testing.T) {
 
 func TestTraceDistantBackups(t *testing.T) { replay(t, RunDistantBackups) }
 
-// A write comes as the window opens, and starts after half a lease. Only a slow commit falls after the window.
+// pinsDespiteAWrite has a write come as a window of 0.62 leases opens. That is what a round trip of 0.45 leases needs.
+func pinsDespiteAWrite(t *testing.T, slowCommit bool) (pinned bool) {
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		n := cast[0]
+		if quick := s.latency; slowCommit {
+			s.latency = s.lease / 4
+			defer func() { s.latency = quick }()
+		}
+		n.step(func() {
+			from := n.clock.Now().Add(time.Millisecond)
+			err := errors.Join(n.core.Cuts.Reserve(1, false),
+				n.core.Cuts.Order(1, n.bootID, cuts.Window{From: from, Until: from.Add(s.leases(0.62))}, func(p core.Pinned) { _, pinned = p[0] }))
+			s.require(err == nil, "the order is refused: %v", err)
+		})
+		s.pass(2 * time.Millisecond)
+		write := s.write(n, 0)
+		s.pass(s.lease)
+		s.require(write.ranAt-write.beganAt <= s.leases(0.52), "the write waited for %v", write.ranAt-write.beganAt)
+	})
+	return pinned
+}
+
 func TestAWindowThatOutlastsThePauseCountsUnlessAWriteIsCommittedInIt(t *testing.T) {
 	t.Parallel()
 	for _, slowCommit := range []bool{true, false} {
-		onStage(t, 3, 3, func(s *story, cast []*node) {
-			n, pinned := cast[0], false
-			if quick := s.latency; slowCommit {
-				s.latency = s.lease / 4
-				defer func() { s.latency = quick }()
-			}
-			n.step(func() {
-				from := n.clock.Now().Add(time.Millisecond)
-				err := errors.Join(n.core.Cuts.Reserve(1, false),
-					n.core.Cuts.Order(1, n.bootID, cuts.Window{From: from, Until: from.Add(s.leases(0.62))}, func(p core.Pinned) { _, pinned = p[0] }))
-				s.require(err == nil, "the order is refused: %v", err)
-			})
-			s.pass(2 * time.Millisecond)
-			write := s.write(n, 0)
-			s.pass(s.lease)
-			s.require(write.ranAt-write.beganAt <= s.leases(0.52), "the write waited for %v", write.ranAt-write.beganAt)
-			s.require(pinned == slowCommit, "the commit is slow: %v; the pin counts: %v", slowCommit, pinned)
-		})
+		if pinned := pinsDespiteAWrite(t, slowCommit); pinned != slowCommit {
+			t.Errorf("the commit is slow: %v; the pin counts: %v", slowCommit, pinned)
+		}
 	}
+}
+
+func TestKnownR23ABusyDistantLeaderWithAMajorityBesideItPinsNothing(t *testing.T) {
+	t.Parallel()
+	var failure error
+	if !pinsDespiteAWrite(t, false) {
+		failure = errors.New("the cut lacks the ensemble")
+	}
+	knownbug.Expect(t, "R23", failure)
 }

@@ -98,7 +98,7 @@ func (t *Transfer) Clock(ctx context.Context) func() time.Time {
 
 // Import is a backup.Target, for the backup that the cluster is restoring.
 func (t *Transfer) Import(ctx context.Context, ensemble int, entries []byte) error {
-	// An upload shows no progress, so many that share a slow link would all be cancelled, every time.
+	// Many uploads that share a slow link can starve each other, so those that keep stalling take turns.
 	return t.withLeader(ctx, ensemble, sharedStall, func(ctx context.Context, leader string) error {
 		return t.caller.Call(ctx, leader, importPath, importRequest{t.Restoring, ensemble, entries}, nil)
 	})
@@ -125,9 +125,9 @@ func (t *Transfer) withLeader(ctx context.Context, ensemble int, turnsAfter time
 		}
 		if ensemble < len(known.Leaders) {
 			try, cancel := context.WithCancel(ctx)
-			watchdog := time.AfterFunc(stall, cancel)
-			err = call(try, known.Nodes[known.Leaders[ensemble]].HTTP())
-			if !watchdog.Stop() {
+			watchdog, allowed := time.AfterFunc(stall, cancel), stall
+			err = call(rpc.WithProgress(try, func() { watchdog.Reset(allowed) }), known.Nodes[known.Leaders[ensemble]].HTTP())
+			if watchdog.Stop(); try.Err() != nil {
 				stall *= 2
 				if inTurn {
 					giveUp = time.Now().Add(-time.Second) // The other uploads were not to blame.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -73,4 +74,25 @@ func TestUploadsThatHaveStalledOnceAreSentAgainTogether(t *testing.T) {
 		uploads.Go(func() { _ = transfer.Import(context.WithValue(ctx, triesKey{}, new(int)), 0, nil) })
 	}
 	uploads.Wait()
+}
+
+func TestAnUploadThatKeepsArrivingIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	var tries atomic.Int32
+	at := serving(t, rpc.Rationed(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if tries.Add(1) > 1 {
+			return
+		}
+		for range 20 {
+			time.Sleep(stallTimeout / 15)
+			_, _ = r.Body.Read(make([]byte, 1))
+		}
+	})).ServeHTTP)
+	leaders := &Leaders{Leaders: []int{0}}
+	leaders.Nodes = append(leaders.Nodes, at)
+	transfer := &Transfer{Leaders: leaders, latest: leaders, client: clientOf(t, at), caller: rpc.NewCaller(nil)}
+	defer transfer.caller.Close()
+	if err := transfer.Import(t.Context(), 0, nil); err != nil || tries.Load() != 1 {
+		t.Errorf("after %d calls: %v", tries.Load(), err)
+	}
 }

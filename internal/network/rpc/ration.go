@@ -7,7 +7,7 @@ import (
 )
 
 // Rationed serves only so many requests at once that their bodies together are no longer than one may be.
-// The others wait unread. A body of unknown length counts as the longest.
+// The others wait unread. A body of unknown length counts as the longest. One may take any time, as long as it keeps arriving.
 func Rationed(h http.Handler) http.Handler {
 	room := semaphore.NewWeighted(maxBody)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -20,6 +20,7 @@ func Rationed(h http.Handler) http.Handler {
 			return
 		}
 		defer room.Release(bytes)
+		r.Body = &upload{ReadCloser: r.Body, w: w}
 		h.ServeHTTP(w, r)
 	})
 }

@@ -15,12 +15,11 @@ import (
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // The operator's link to the nodes carries 256 kbit/s, so one value of a megabyte cannot arrive in the 30 s that a
-// node gives a request. This takes over a minute, so it has the build tag of the slow tests.
-func TestKnownR18ARestoreOverAVerySlowLinkFails(t *testing.T) {
+// node gives other requests. This takes over a minute, so it has the build tag of the slow tests.
+func TestARestoreOverAVerySlowLinkFinishes(t *testing.T) {
 	if os.Getenv(inOwnNetwork) == "" {
 		repeatInOwnNetwork(t)
 		return
@@ -51,12 +50,8 @@ func TestKnownR18ARestoreOverAVerySlowLinkFails(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	defer cancel()
 	restored, err := devcluster.Start(ctx, devcluster.Config{Binary: devtest.Binary(t), Dir: t.TempDir(), Nodes: nodes, Port: firstPort, Backup: backup})
-	if err == nil {
-		devcluster.Kill(restored.Nodes()...)
-	} else if ctx.Err() == nil && !strings.Contains(err.Error(), "the restore was cut short") {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "R18", err)
+	must(t, err)
+	devcluster.Kill(restored.Nodes()...)
 }
 
 const inOwnNetwork = "TUTTI_TEST_IN_OWN_NETWORK"

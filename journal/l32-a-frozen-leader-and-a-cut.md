@@ -7,7 +7,10 @@
 **Fix.** It stops waiting for a node that led when the attempt began, as soon as its routes show that others lead all those ensembles. Its patience with a node that still leads now grows with the lease, which a distant one needs.
 The call that reserves a node is still waited for, or the node could wake reserved for a cut that is over.
 
-**Test.** `admin.TestACutStopsWaitingForAFrozenLeaderThatHasBeenReplaced`. The gap has not been measured again on real processes.
+**Test.** `admin.TestACutStopsWaitingForAFrozenLeaderThatHasBeenReplaced`.
 
-**What remains.** A leader that freezes after it has pinned its keys still costs that cut. And one ensemble without a leader stops all backups. Nobody can say what such an ensemble holds, since its majority may be serving beyond a cut,
+**Measured.** With five real nodes and the default lease, four freezes just before a cut gave longest gaps of 3.0 to 3.3 s, against 3.0 to 3.4 s in release 0.3.0. So that run shows no gain.
+It did not bring back the 4.7 s either, which should need a freeze in the few milliseconds of an order.
+
+**What remains.** Such gaps are still over two seconds. A leader that freezes after it has pinned its keys still costs that cut. And one ensemble without a leader stops all backups. Nobody can say what such an ensemble holds, since its majority may be serving beyond a cut,
 and a backup without it would restore its sold seats as free.

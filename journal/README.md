@@ -151,6 +151,9 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W74](w74-other-keys-of-a-slot.md) | a command passed a hung-up caller's write of other keys |
 | [W81](w81-replies-that-outlive-a-loss.md) | a resent basket was told that it had a seat which had been lost |
 | [W82](w82-requests-that-lapse.md) | a request outlived the command that had sent it |
+| [W84](w84-ok-to-stop-between-lists.md) | `ok-to-stop` ignored the lists in the middle of a move |
+| [W85](w85-backup-of-closed-slots.md) | a backup of closed slots passed for a complete one |
+| [W86](w86-resolve-hides-timers.md) | `tutti resolve` showed a confirm as no change |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
 | [S26](s26-others-replies.md) | one user's saved replies were held against the others (partly open) |
 | [S27](s27-overwrites-wedge-a-disk.md) | overwrites used the last block of a full disk (partly open) |
@@ -190,10 +193,13 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R39](r39-replacement-in-another-zone.md) | a replacement in another zone stayed mostly empty |
 | [R46](r46-a-user-in-the-shell.md) | `TUTTI_USER` broke `tutti dev` |
 | [R22](r22-stalls-on-slow-disks.md) | stalls on slow disks and links |
+| [R23](r23-a-distant-zone.md) | no backup was possible with a distant zone (partly open) |
 | [R25](r25-guard-on-a-busy-pool.md) | a basket that guarded a busy pool starved |
 | [R26](r26-readers-of-a-busy-pool.md) | a reader of a busy pool starved among other readers |
 | [R28](r28-full-cluster-hands-nothing-over.md) | a full cluster handed no leadership over |
 | [R42](r42-read-of-many-busy-slots.md) | a read of many busy slots ran out of time |
+| [R44](r44-three-nodes-cut-off.md) | `user revoke` gave up on nodes that were cut off from the root |
+| [R45](r45-another-directory.md) | `status` said to start a node that was running |
 | [R47 and R48](r47-first-steps.md) | Ctrl-C left a node of `tutti dev` running, and the tutorial failed after the README |
 | [R51](r51-readiness-asks-four.md) | `/readyz` could miss a cut between followers |
 | [R53](r53-reads-of-busy-pools.md) | reads of busy pools ran out of time |
@@ -215,6 +221,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L22](l22-phpredis-and-timeouts.md) | phpredis's cluster client takes TIMEOUT for false (open) |
 | [L23](l23-the-end-of-the-log.md) | damage to the end of the log passed for a torn write (partly open) |
 | [L31](l31-reads-among-baskets.md) | reads had no turn among baskets |
+| [L32](l32-a-frozen-leader-and-a-cut.md) | a frozen leader held up a follower (partly open) |
 | [L37](l37-memory-beyond-the-limit.md) | a node could outgrow its memory limit (partly open) |
 | [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |
 | [L76](l76-commit-by-the-view-before.md) | the simulator accepted a commit by the view before |
@@ -295,7 +302,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [R15](r15-shutdown-with-a-long-lease.md) | with a long lease, a node that was stopping hung up on a write |
 | [R16](r16-watches-left-on-a-node.md) | a watch that ioredis leaves on a node spoils later commands (open) |
 | [R17](r17-news-from-a-stalled-node.md) | commands kept to a node whose disk had stalled, and saw a stale cluster |
-| [R18](r18-restore-over-a-slow-link.md) | a restore over a slow link never finished (partly open) |
+| [R18](r18-restore-over-a-slow-link.md) | a restore over a slow link never finished |
 | [R21](r21-a-copy-that-only-just-fits.md) | a copy that only just fits was called off |
 | [T1](t01-console-test.md) | the console's test failed now and then |
 | [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |

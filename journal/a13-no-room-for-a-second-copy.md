@@ -19,4 +19,4 @@ The older stories of repairs that must pause, or must share their room, now run 
 
 **The cost.** If every other copy is destroyed during the repair and the operator gives the data up, the ensemble restarts empty, where it would have restarted from this peer's old state.
 
-**What remains.** A peer that its ensemble is waiting for may hold one of the needed copies of the last committed write, and no leader can tell it otherwise. It still needs room for both. That is [S15](s15-full-disks-and-a-power-cut.md).
+**What remains.** A peer that its ensemble is waiting for may hold one of the needed copies of the last committed write. Unless a quorum of others has as much, it still needs room for both. That is [S15](s15-full-disks-and-a-power-cut.md).

@@ -20,3 +20,12 @@ It must first be on a third disk. For the same reason D may not [give up its old
 
 What has changed is how a cluster gets there. With [credit](disk-credit.md), a node's own writes no longer leave it at the last level, and a leader begins no more than its full followers can copy. A follower that has fallen behind catches up in place while the others still serve.
 So it now takes a follower whose disk cannot hold the keys, or a second failure before it has caught up.
+
+**That argument was too strong.** D's state may be the third copy only if E has less. If B, C and E have all promised with marks at least as high as D's, every election hears one of them. So D may give its state up, though nothing later is known to be committed.
+A leader that waits for a cramped follower now tells it so (`ensemble/hollow.go`). Between equal marks the node's number decides, or D and E would each rely on the other. With four peers of five running, the ensemble thus serves again if the lowest has room for the new values in place of the old.
+
+The first try looked only at the ballots that had won the election, and never helped: those are a bare majority, and the fourth promise comes just afterwards.
+The tests are `sim.TestOneOfTwoAwaitedFollowersCatchesUpInPlace`, `sim.TestAwaitedFollowersCatchUpInPlaceThroughCrashesAndCuts` and `sim.TestAnAwaitedFollowerKeepsItsStateUnlessAQuorumOfOthersHasAsMuch`, with the planted bug `hollow-without-a-quorum`.
+The simulator's check of hollow peers now accepts this second ground. The general storms did not reach it in 600 runs. It needs cluster version 2, and costs each leader a small map.
+
+The wait remains where the follower is part of a bare majority, or cannot hold the new keys at all.

@@ -168,6 +168,8 @@ var storeBugs = []mutant{
 		[]edit{{"protocol/ensemble", "s.askToHollow(m)", ""}}},
 	{"hollow-before-the-commit", "a follower gives up the last committed state for one that is not committed",
 		[]edit{{"protocol/ensemble", "p.Mark.Less(m.Mark) && s.mustHollow", "s.mustHollow"}}},
+	{"hollow-without-a-quorum", "an awaited follower counts its own state among those that replace it",
+		[]edit{{"protocol/ensemble", "own == mark && id < other", "own == mark"}}},
 	{"hollow-state-chosen", "an election takes an unfinished copy for a state",
 		[]edit{{"protocol/ensemble", "if best.mark == hollow {", "if false {"}}},
 	{"hollow-digest-unsaved", "a restart during a repair in place calls the disk damaged",

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -184,4 +185,70 @@ func TestAFollowerWithoutRoomForASecondCopyStillHelpsToSurviveALostDisk(t *testi
 		s.declareLost(lost)
 		s.join(s.newNode(lost.name))
 	})
+}
+
+// withTwoBehind stages five peers. The first is down. The last two have missed an overwrite of everything, and have no room for a second copy.
+func withTwoBehind(t *testing.T, script func(s *story, cast []*node)) {
+	t.Parallel()
+	p := fleetOf(6, 1, 2)
+	p.repairLimits, p.tokens = repair.Limits{Keys: 16, Bytes: 8 << 10}, true
+	onStageWith(t, p, 5, func(s *story, cast []*node) {
+		s.require(s.outcomeOf(everything) == kv.Done, "the keys were not written")
+		s.pass(s.lease)
+		needs := cast[4].core.DiskNeeds()
+		cast[3].crash()
+		cast[4].crash()
+		s.require(s.outcomeOf(everything) == kv.Done, "the keys were not overwritten")
+		s.pass(s.lease)
+		cast[0].crash()
+		s.pass(s.lease)
+		for _, n := range cast[3:] {
+			n.backlogBytes = 64 << 10
+			n.boot()
+			n.core.SetDiskCapacity(needs, needs*3/2)
+		}
+		script(s, cast)
+		for _, n := range cast {
+			n.boot()
+			n.core.SetDiskCapacity(ample, ample)
+		}
+	})
+}
+
+func TestOneOfTwoAwaitedFollowersCatchesUpInPlace(t *testing.T) {
+	withTwoBehind(t, func(s *story, cast []*node) {
+		s.require(s.within(time.Minute, anyServes(cast[1:])), "four peers of five run, and nobody serves")
+	})
+}
+
+func TestAnAwaitedFollowerKeepsItsStateUnlessAQuorumOfOthersHasAsMuch(t *testing.T) {
+	withTwoBehind(t, func(s *story, cast []*node) {
+		cast[4].crash()
+		s.never(100, "the follower has given its state up", cast[3].isHollow)
+	})
+}
+
+func TestAwaitedFollowersCatchUpInPlaceThroughCrashesAndCuts(t *testing.T) {
+	t.Parallel()
+	for seed := range *generatedSizes {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 2))
+			withTwoBehind(t, func(s *story, cast []*node) {
+				pick := func() *node { return cast[1+r.IntN(4)] }
+				for range 20 {
+					cut := s.drop(all(messages, from(pick()), to(pick())))
+					s.pass(time.Duration(r.Int64N(int64(s.leases(3)))))
+					s.mend(cut)
+					n := pick()
+					n.crash()
+					if n.boot(); n == cast[3] || n == cast[4] {
+						needs := cast[1].core.DiskNeeds()
+						n.core.SetDiskCapacity(needs, needs*3/2)
+					}
+				}
+				s.require(s.within(2*time.Minute, anyServes(cast[1:])), "the faults are over, and nobody serves")
+				s.pass(3 * time.Minute) // A leader that the cuts have set aside several times is on probation for up to 160 s.
+			})
+		})
+	}
 }

@@ -61,7 +61,7 @@ func (w *world) checkMark(n *node, l *ledger) {
 	p, known := n.peer(l.id), &n.peers[l.id+1]
 	before := known.mark
 	if before.NamesState() && !p.Mark.IsZero() && !p.Mark.NamesState() {
-		w.require(before.Less(l.highestCommitted), "%v has given up the state %v of ensemble %d, and nothing later is committed", n, before, l.id)
+		w.require(before.Less(l.highestCommitted) || w.majorityHolds(n, l, p.View, before), "%v has given up the state %v of ensemble %d, which may be needed", n, before, l.id)
 	}
 	if known.mark = p.Mark; p.Mark == before || !p.Mark.NamesState() {
 		return

@@ -193,6 +193,9 @@ func (f *following) onVote(from quorum.NodeID, m *Message) {
 	if !m.Leader.IsZero() && !m.Leader.Less(f.rumour) {
 		f.rumour, f.rumourUntil = m.Leader, env.Now.Add(env.Leases.Period())
 	}
+	if l := f.peer.lead; l != nil && m.Kind == Promise && m.Epoch == l.epoch {
+		l.promisers.note(from, m.Mark, m.Proven)
+	}
 	if c == nil || m.Epoch != c.epoch {
 		return
 	}

@@ -38,7 +38,40 @@ func (s *sparing) onCramped(from quorum.NodeID) {
 	p := s.peer
 	if committed := p.Committed(); !committed.IsZero() {
 		p.send(from, &Message{Kind: Passed, Epoch: committed.Epoch, Mark: committed, Summary: p.summary()})
+	} else if mark, dispensable := s.dispensableState(from); dispensable {
+		p.send(from, &Message{Kind: Passed, Epoch: p.lead.epoch, Mark: Mark{mark.Epoch, mark.Seq + 1}, Summary: p.summary()})
 	}
+}
+
+// promisers has the marks with which proven members promised a leader's epoch, and the view under which it won.
+type promisers struct {
+	view  quorum.Version
+	marks map[quorum.NodeID]Mark
+}
+
+func (ps *promisers) note(id quorum.NodeID, mark Mark, proven bool) {
+	if ps.marks == nil {
+		ps.marks = map[quorum.NodeID]Mark{}
+	}
+	if proven {
+		ps.marks[id] = mark
+	}
+}
+
+// dispensableState is for a leader that waits for this very member, and so can commit nothing. Its state is not needed
+// either if a quorum of others have promised with higher marks, since every election hears one of those. Of two equal marks, that of
+// the higher node counts as higher. So no two peers rely on each other, and the highest to give its state up still leaves a quorum.
+func (s *sparing) dispensableState(id quorum.NodeID) (Mark, bool) {
+	p, l := s.peer, s.peer.lead
+	if l == nil || l.promisers.view != p.View.Version || p.View.Changing() {
+		return Mark{}, false
+	}
+	own := l.promisers.marks[id]
+	higher := p.membersWhere(func(_ int, other quorum.NodeID) bool {
+		mark := l.promisers.marks[other]
+		return own.Less(mark) || own == mark && id < other
+	})
+	return own, own.NamesState() && p.rule.Met(higher)
 }
 
 func (s *sparing) onPassed(m *Message) {

@@ -54,6 +54,7 @@ type leadership struct {
 	nearFollowers [usualMembers]follower
 
 	tenure
+	promisers promisers
 }
 
 const usualMembers = 5
@@ -138,6 +139,10 @@ type unversioned struct {
 func newLeadership(p *Peer, c *campaign) *leadership {
 	l := &leadership{peer: p, epoch: c.epoch, unversioned: unversioned{erasures: new(kv.Erasures)}, worriedAt: p.env.Now}
 	l.inherited, l.followers = c.inherited, l.nearFollowers[:0]
+	for id, b := range c.ballots {
+		l.promisers.note(id, b.mark, b.proven)
+	}
+	l.promisers.view = p.View.Version
 	p.Keys.Lend()
 	l.handover = handover{lead: l}
 	l.expiry, l.marks = newExpiring(l), inheritMarks(l)

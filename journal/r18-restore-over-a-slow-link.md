@@ -21,6 +21,7 @@ In its first run the restore failed in another way: it kept sending a batch to a
 ## The second fix
 
 Both ends judged an upload by its total time. A node now gives it 30 s from its last progress, and answers `102 Processing` each second while it arrives. The command counts a stall only from the last such answer.
+At first every caller got those answers, and a test's plain HTTP client took one for the result, so a header now asks for them.
 Watching the sender's own writes would not do, since a socket's buffer can take a whole batch. Turns remain, for nodes of release 0.3.0 and for connections that starve.
 
 Two values of 1 MiB now restore over 256 kbit/s, in a test of 105 s, and a hundred of 100 KiB over 1 Mbit/s in one of 155 s. The command of 0.3.0 still restores to such nodes.

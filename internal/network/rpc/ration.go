@@ -20,7 +20,7 @@ func Rationed(h http.Handler) http.Handler {
 			return
 		}
 		defer room.Release(bytes)
-		r.Body = &upload{ReadCloser: r.Body, w: w}
+		r.Body = &upload{ReadCloser: r.Body, w: w, tells: r.Header.Get(progressHeader) != ""}
 		h.ServeHTTP(w, r)
 	})
 }

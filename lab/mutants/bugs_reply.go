@@ -64,6 +64,8 @@ var replyBugs = []mutant{
 		[]edit{{"redis/resp", "if c.server.announcements.anyIn(at) {", "if false {"}}},
 	{"steering-announcement-outlasts-leader", "an announcement stands although another node may have led since",
 		[]edit{{"redis/resp", "&& a.epoch == tx.Epoch()", ""}}},
+	{"steering-passes-held-write", "a client's read passes its own write that is waiting for a turn",
+		[]edit{{"redis/resp", "if !isHeldUp(c, c.parsed) {", "if true {"}}},
 	{"steering-lookup-passes-redirect", "a lookup overtakes a command that has been redirected",
 		[]edit{{"redis/resp", "&& !l.lessons.has(at)", ""}}},
 }

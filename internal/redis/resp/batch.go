@@ -16,12 +16,15 @@ type batch struct {
 	// started counts its requests that were submitted.
 	started  int
 	keptTurn keptTurn
+	// ran is the length of the input that has been run and not yet dropped, as of the last lookahead.
+	ran int
 }
 
 // runBatch runs every complete request in the input.
 func (c *conn) runBatch() *wire.Error {
 	c.beginBatch()
 	defer c.endBatch()
+	defer func() { c.ran = 0 }()
 	c.executor.noteInput()
 	ahead := newLookahead()
 	defer ahead.free()
@@ -47,7 +50,7 @@ func (c *conn) runBatch() *wire.Error {
 		if size == 0 {
 			break
 		}
-		rest = rest[size:]
+		rest, c.ran = rest[size:], c.ran+size
 		// Lookups and blank requests never reach answer.
 		if (len(ahead.requests) == 0 || len(ahead.lookups) > 0 && len(rest) > 0) && c.budget.member.Steps(len(ahead.lookups)) {
 			c.takeTurn(shortLine)
@@ -65,6 +68,8 @@ const shortPipeline = 4
 
 // afterReply sends what has been collected, if that is much.
 func (c *conn) afterReply() {
+	c.holding.end()
+	c.holding = nil
 	if c.queued {
 		c.started++
 	}

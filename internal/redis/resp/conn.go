@@ -100,6 +100,8 @@ type request struct {
 	kind        Kind
 	replyLoan   fair.Loan // for a large reply that was made on the spot
 	queued      bool      // it was submitted, and will be counted when it finishes
+	// holding is nil unless holdWrite has listed it.
+	holding *heldWrite
 	// replyFirst is set if its reply must be sent before the next request runs. During a long wait, a hang-up
 	// may have got stuck behind unread requests, and only a reply brings it to light.
 	replyFirst bool
@@ -219,6 +221,7 @@ func (c *conn) serve() {
 			fatal = c.runBatch()
 		}
 	}
+	c.holding.end()
 	if c.stream != nil {
 		c.stream.close()
 	}

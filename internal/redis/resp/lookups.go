@@ -48,7 +48,7 @@ func (l *local) prepare(a *lookahead) {
 			continue
 		}
 		id := quorum.EnsembleID(slot.Ensemble(p.slot, cluster.Ensembles))
-		if plainSoFar && p.listing != 0 && !awaited.has(p.slot) && c.mayName(p) && l.mayLookUp(p.slot) && a.addLookup(p, id) {
+		if plainSoFar && p.listing != 0 && !awaited.has(p.slot) && c.mayName(p) && l.mayLookUp(p) && a.addLookup(p, id) {
 			continue
 		}
 		awaited.add(p.slot)

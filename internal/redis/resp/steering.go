@@ -29,6 +29,7 @@ type helm struct {
 	// onward is what Config.Embed has returned, or nil.
 	onward          Onward
 	forwardedWrites forwardedWrites
+	heldWrites      heldWrites
 	pastRoutes      atomic.Pointer[meta.Routes]
 	leaving         atomic.Bool // set by Dismiss
 }
@@ -91,6 +92,9 @@ func steer(c *conn, at int) (executor, *wire.Error) {
 			c.settle()
 		}
 		return l, nil
+	}
+	if err := awaitHeld(c); err != nil {
+		return nil, err
 	}
 	routes := node.Routes()
 	if err := sendAway(c, routes, at); err != nil {
@@ -195,12 +199,13 @@ func (l *local) staysOn(at int) bool {
 }
 
 // mayLookUp reports whether a read may do without executorFor, if this node leads its slot.
-func (l *local) mayLookUp(at int) bool {
-	c := l.conn
+func (l *local) mayLookUp(p *parsed) bool {
+	c, at := l.conn, p.slot
 	if c.server.announcements.anyIn(at) {
 		return false
 	}
-	return !isStockAtNode(c) || l.dismissal.routes == nil && !l.lessons.has(at) && c.server.forwardedWrites.near(at).Load() == 0 && !l.staysOn(at)
+	return !isStockAtNode(c) || l.dismissal.routes == nil && !l.lessons.has(at) && c.server.forwardedWrites.near(at).Load() == 0 &&
+		!l.staysOn(at) && !isHeldUp(c, p)
 }
 
 func (g *steering) busy() bool {

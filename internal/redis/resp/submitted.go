@@ -37,6 +37,8 @@ type submitted struct {
 	audience audience
 	// overtaken is set if it has bounced, but a later request of its slot has run.
 	overtaken bool
+	// holding is nil unless it has been listed among the held writes.
+	holding *heldWrite
 
 	outcome kv.Outcome
 	leader  quorum.NodeID
@@ -71,6 +73,8 @@ func (s *submitted) init() {
 		if a, isScripted := s.op.body.(*attempt); isScripted {
 			a.decide(answered)
 		}
+		s.holding.end()
+		s.holding = nil
 		if g := s.op.course.steering; g != nil && g.end(s, outcome) {
 			return
 		}

@@ -93,6 +93,7 @@ func (b *submitter) ready(requests []*submitted) []*submitted {
 	b.countWrites(requests)
 	if c.server.turnstiles.closedGates.Load() > 0 {
 		b.releaseHeldBack()
+		holdSubmitted(requests)
 		requests = slices.DeleteFunc(requests, b.refusedAtGate)
 	}
 	b.heldBack = 0

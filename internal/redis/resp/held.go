@@ -12,12 +12,13 @@ import (
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// A leader lets no read pass a stock client's write, but knows of none that a node is still holding: for its turn, at a gate, or while its
-// script runs. The client may give up meanwhile, without any sign. So its further commands on those keys wait for that write.
-// Other clients' do not, or a flood that is being slowed down would slow them down too.
+// A leader lets no read pass a stock client's write, but knows of none that a node is still holding: for its turn, or at a gate.
+// The client may give up meanwhile, without any sign. So its further commands on those keys wait for that write.
+// Other clients' do not, or a flood that is being slowed down would slow them down too. Nothing waits for a script, since short
+// requests must pass a flood of long ones.
 
 const (
-	// heldGrace is for how long a held write may be passed. Otherwise a busy key's scripts would all wait for each other twice.
+	// heldGrace is for how long a held write may be passed. Ordinary waits are shorter, and so hold nobody up.
 	heldGrace = 100 * time.Millisecond
 	// heldPatience is longer than any write is held, unless its connection takes no replies.
 	heldPatience = costlyPatience + heldGrace
@@ -65,13 +66,13 @@ func appendHeldKeys(keys []heldKey, client fair.ClientID, calls ...command.Call)
 	return keys
 }
 
-// keysOf returns the keys of a request that is the connection's next to run, and whether it may write them.
+// keysOf returns the keys of a request that is the connection's next to run, and whether it may write them, without a script.
 func keysOf(c *conn, p *parsed) (keys []heldKey, writes bool) {
 	switch {
 	case c.inMulti() && p.call.Spec == handlers["exec"].Spec:
-		return appendHeldKeys(nil, c.chargedAs, c.multi.Calls...), c.multi.writes
+		return appendHeldKeys(nil, c.chargedAs, c.multi.Calls...), c.multi.writes && !c.multi.scripted
 	case p.hasKeys():
-		return appendHeldKeys(nil, c.chargedAs, p.call), p.call.Spec.Writes
+		return appendHeldKeys(nil, c.chargedAs, p.call), p.call.Spec.Writes && !p.call.HasScript()
 	}
 	return nil, false
 }

@@ -226,9 +226,7 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	s.Pass.Waits, s.Pass.OnlyReads = !c.smart, c.role < auth.Write
 	identify(&s.Pass, c.chargedAs)
 	s.op.plenty = c.server.plenty.hintFor(j.body)
-	if _, mayRunAgain := j.body.(*attempt); !mayRunAgain {
-		s.holding, c.holding = c.holding, nil
-	}
+	s.holding, c.holding = c.holding, nil
 	s.cost += l.likelyReply
 	l.likelyReply = 0
 	call, isCall := j.body.(*command.Call)

@@ -276,7 +276,6 @@ func (s *scripted) pause() *wire.Error {
 	s.garbage = allocated
 	s.meter.suspend()
 	s.conn.executor.releaseHeldBack()
-	holdWrite(s.conn)
 	runtime.Gosched()
 	s.slices++
 	if err := s.takePlace(); err != nil {
@@ -622,7 +621,6 @@ func (s *scripted) submit(a *attempt) (room bool) {
 	c, l := s.conn, s.node
 	if s.turnstile != nil && !s.hasTurn && len(a.draft.Changes()) > 0 {
 		l.releaseHeldBack()
-		holdWrite(c)
 		s.turnstile.awaitGate()
 	}
 	a.decided = make(chan struct{})

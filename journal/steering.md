@@ -41,7 +41,7 @@ So if *every* later command of that slot on that connection is refused, or redir
 
 A node sees its own clients' hang-ups, and the leader does not. In our first version a forwarded write that was on its way could apply after a read that had gone straight to the leader. We took that for a rare cost. But it breaks the promise on timeouts, and the audit showed it three times in 29 s.
 
-So a node now *announces* each run of writes, then looks for the hang-up, and only then sends the run (`resp/announcements.go`). Any other request that the leader serves in the slot voids the announcement, as does a new epoch, and the write checks that under the ensemble's lock.
+So a node now *announces* each run of writes, then looks for the hang-up, and only then sends the run (`protocol/announce`). Any other request that the leader serves in the slot voids the announcement, as does a new epoch, and the write checks that under the ensemble's lock.
 A request that follows the hang-up also follows the announcement. So it voids that, or else the write has started, and no read passes it. An announced write voids only older announcements, since it had arrived before its own.
 
 | Option | Verdict |
@@ -49,6 +49,8 @@ A request that follows the hang-up also follows the announcement. So it voids th
 | Others wait for every announced write | Not built. A gateway's shared connection would stand still for each, and could hold the very write behind the waiting request. |
 | Others always void it | Not built. No write would get into a busy slot. |
 | They void the first, and a repeat asks for a *truce* | Chosen. Stock clients wait for it, and others get the refusal that they know from baskets. A truce ends when its writes have started, within 200 ms, and takes at most half of a slot's time. |
+
+At first any writer could so take half of *every* slot's time, with truces for writes that it never sent. Now a user pays ten times a truce's length, so all its truces together take a tenth of one slot's time from other users. Beyond that they bind only its own requests.
 
 A leader of 0.3.0 knows no announcements, so its slots are redirected. Gateways could announce in the same way, which would make their callers' hang-ups final by every route. But they would pay the price below at all times, and nodes pay it for a second or so.
 
@@ -84,11 +86,11 @@ Those came before the announcements. With them, one run forwarded 63,000 pipelin
 | At the leader | 30,000 | 2.8 ms | 0.2 ms |
 | Through two other nodes | 6,700 | 12 ms | 1.9 ms |
 
-A client now takes a second to learn a new map. Nodes keep their stock clients' passwords in memory, as gateways do. Whoever may write can ask for truces in any slot, and so delay its requests by up to 200 ms.
+A client now takes a second to learn a new map. Nodes keep their stock clients' passwords in memory, as gateways do. Whoever may write can delay one slot's requests by 200 ms, once in 2 s.
 
 ## Tests
 
-`clients.TestAClusterClientsPipelineKeepsItsOrderWhileLeadersChange` uses nine libraries. `steering_test.go`, `announcements_test.go`, `dismissal_test.go` and `lessons_test.go` in `resp` have the rules, and `gateway.TestAHangUpAtANodeIsFinalForReadsAtTheLeader` holds a write back between two nodes. They catch eight planted bugs. The simulator does not run this code.
+`clients.TestAClusterClientsPipelineKeepsItsOrderWhileLeadersChange` uses nine libraries. `steering_test.go`, `announcements_test.go`, `dismissal_test.go` and `lessons_test.go` in `resp` have the rules, and `gateway.TestAHangUpAtANodeIsFinalForReadsAtTheLeader` holds a write back between two nodes. `sim.TestNoForwardedWriteAppliesBehindItsHangUp` drives the announcements with random hang-ups, delays and changes of leader, against a model of one slot. Together they catch twelve planted bugs. The simulator does not run the steering.
 
 On real processes, pipelines of up to 600 reads, writes, scripts and transactions went through handovers, pauses, a kill and the loss of a majority, once with two nodes of 0.3.0. None of about 900,000 replies was out of order.
 That run came before the lessons. Under the race detector it found one race, on a bounced request's cost.

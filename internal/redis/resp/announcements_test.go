@@ -2,7 +2,6 @@ package resp
 
 import (
 	"testing"
-	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/compat"
 )
@@ -39,30 +38,6 @@ func TestAnyRequestOfItsSlotVoidsAnAnnouncement(t *testing.T) {
 	c.writeUnder(second, "OK")
 	c.writeUnder(first, void)
 	c.writeUnder(third, "OK")
-}
-
-func TestATrucePutsOthersOffForAtMostHalfTheTime(t *testing.T) {
-	var all announcements
-	under := func(patience time.Duration) *announcement {
-		return &announcement{all: &all, number: all.issue(0, patience)}
-	}
-	first := under(time.Hour)
-	truce := all.boards[0].truce
-	if truce.until.Sub(truce.began) > 200*time.Millisecond {
-		t.Error("a truce may last as long as it is asked to")
-	}
-	truce.began, truce.until = time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
-	second := under(0)
-	if all.pass(0, nil, nil) == nil || all.pass(0, second, nil) == nil || all.pass(0, first, nil) != nil {
-		t.Fatal("the write that has asked for the truce does not go first")
-	}
-	if first.land(); all.pass(0, nil, nil) == nil || all.pass(0, second, nil) != nil {
-		t.Fatal("a write that was announced in the truce does not go next")
-	}
-	second.land()
-	if under(time.Hour); all.pass(0, nil, nil) != nil {
-		t.Error("one truce follows another")
-	}
 }
 
 func TestNothingIsForwardedToALeaderThatKnowsNoAnnouncements(t *testing.T) {

@@ -152,7 +152,7 @@ func init() {
 	add("tutti.group", 2, onNode((*local).joinGroup), nodesOnly)
 	add("tutti.role", 1, tellRole, nodesOnly)
 	add("tutti.relay", -5, onNode((*local).relay), nodesOnly)
-	add("tutti.announce", 3, onNode(announce), nodesOnly|relayable)
+	add("tutti.announce", 3, onNode(serveAnnounce), nodesOnly|relayable)
 	add("tutti.announced", -6, onNode(relayAnnounced), nodesOnly)
 	add("tutti.exec", -4, onNode((*local).execRelayed), nodesOnly|relayable)
 	add("tutti.count", 2, onNode((*local).countEnsemble), nodesOnly|relayable)

@@ -31,7 +31,7 @@ type terms struct {
 	// ordinary one then gets errCostly.
 	shared bool
 	// announcement, unless nil, must still stand when a write starts.
-	announcement *announcement
+	announcement *announced
 }
 
 // errCostly tells a gateway to send a command again, on a connection where it may wait for its turn.
@@ -81,7 +81,7 @@ func splitCommands(list command.Args, commands []command.Args) ([]command.Args, 
 // For writes, the protocol ends with four bytes that stand for the caller.
 func (l *local) relay(args command.Args) *wire.Error { return l.relayUnder(nil, args) }
 
-func (l *local) relayUnder(a *announcement, args command.Args) *wire.Error {
+func (l *local) relayUnder(a *announced, args command.Args) *wire.Error {
 	c := l.conn
 	var one [1]command.Args
 	commands, wellFormed := splitCommands(args[3:], one[:0])

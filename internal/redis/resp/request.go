@@ -55,7 +55,7 @@ func (o *operation) exec(tx *kv.Txn) bool {
 		o.err = errEarlierFirst
 		return false
 	}
-	if a := o.terms.announcement; a != nil && o.writes && tx != nil && !a.stands(tx) {
+	if a := o.terms.announcement; a != nil && o.writes && tx != nil && !a.board.Stands(a.Token, tx.Epoch()) {
 		o.err = errVoid
 		o.terms.refuse()
 		return false

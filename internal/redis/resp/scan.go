@@ -49,7 +49,7 @@ func (r *reader) survey(ensembles int, surveys ...*survey) (waited bool, err *wi
 	var finished sync.WaitGroup
 	r.tx.MayPass = false
 	for _, s := range surveys {
-		r.server.announcements.passEnsemble(s.ensemble, ensembles)
+		r.server.announcements.Survey(slot.Range(s.ensemble, ensembles))
 		first, _ := slot.Range(s.ensemble, ensembles)
 		if r.server.Backend.Read(first, &r.tx, s) {
 			continue

@@ -24,6 +24,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/announce"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -102,7 +103,7 @@ type Server struct {
 	scripts       script.Cache
 	turnstiles    turnstiles
 	plenty        plenty
-	announcements announcements
+	announcements announce.Board
 	topology      atomic.Pointer[topology]
 	closing       atomic.Bool
 	closedAt      atomic.Pointer[time.Time] // set before closing

@@ -201,7 +201,7 @@ func (l *local) staysOn(at int) bool {
 // mayLookUp reports whether a read may do without executorFor, if this node leads its slot.
 func (l *local) mayLookUp(p *parsed) bool {
 	c, at := l.conn, p.slot
-	if c.server.announcements.anyIn(at) {
+	if c.server.announcements.AnyIn(at) {
 		return false
 	}
 	return !isStockAtNode(c) || l.dismissal.routes == nil && !l.lessons.has(at) && c.server.forwardedWrites.near(at).Load() == 0 &&

@@ -104,6 +104,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 
 | | |
 |---|---|
+| [W13](w13-writes-that-a-node-holds.md) | a read passed a write that was waiting for its turn (partly open) |
 | [W14](w14-declarations-by-hand.md) | a declaration by hand was lost with its connection (partly open) |
 | [W14 and L12](w14-shared-connections.md) | the other ways to lose a watch (partly open) |
 | [W30 and L5](w30-lost-decisions.md) | a refused request was applied when its home was lost (partly open) |

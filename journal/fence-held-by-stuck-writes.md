@@ -1,5 +1,7 @@
 # Writes that could not be sent held up healthy slots
 
+The fix that is described here has been replaced by [a fence that refuses nothing](fence-that-refuses-nothing.md).
+
 An independent test of [the fence](admission.md) found two regressions. Ten baskets a second that wanted a dead ensemble made every command in a healthy pool's slot take a second. So did one caller that pipelined scripts and took no replies.
 
 **The cause.** Each such write stayed in the fence for a second before another command could pass it, and the next had come by then.

@@ -1,5 +1,7 @@
 # A fence that waits
 
+The rules for unsent and stuck writes that are described here have been replaced by [a fence that refuses nothing](fence-that-refuses-nothing.md).
+
 ## The problem
 
 [The first fence](admission.md) had commands wait for a second at most, and then refused the writes in their way. [Tails](s46-tails-of-pipelines.md), visits to slots and two timers were added to refuse fewer. Independent tests still had plain pipelines refused ([S46](s46-tails-of-pipelines.md), [R60](r60-writes-after-a-pause.md)), and an audit found writes that it did not cover ([W67](w67-pools-and-flushes.md), [W74](w74-other-keys-of-a-slot.md), part of [W13](w13-late-holds.md)).

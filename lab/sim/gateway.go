@@ -48,10 +48,14 @@ type piped struct {
 	// onlyReads is set if no write came with it. ahead is the writes of its connection that were unanswered when it was read.
 	onlyReads bool
 	ahead     []*piped
+	// launched is set until it is recalled, and stalled once the gateway knows that it will not be launched soon.
+	launched, stalled bool
+	// pace and launchedAt are those of the launch that led to its effect.
+	pace admission.Pace
 	// These are moments. effectAt is zero unless it has applied, or a read's reply has been passed on.
 	enteredAt, launchedAt, effectAt int
 	told                            admission.Fate
-	over                            bool
+	awaited, over                   bool
 }
 
 type connection struct {
@@ -63,9 +67,6 @@ type connection struct {
 	// hangsUp is when its hang-up reaches the gateway's machine. gone is set once the gateway has seen that.
 	hangsUp time.Duration
 	gone    bool
-	// deaf counts its convoys that wait for it to take replies. wasDeaf is set if there has been one.
-	deaf    int
-	wasDeaf bool
 }
 
 // convoy holds turns, either for commands that follow each other in one slot, or for one across slots.
@@ -117,7 +118,7 @@ func (g *gateway) takeIn(from *connection) {
 	g.moment++
 	p.entered, p.enteredAt = g.now, g.moment
 	p.ticket = g.fence.Enter(admission.Arrival{Uses: p.uses, From: &from.Connection, Now: g.instant(g.now), OnlyReads: p.onlyReads,
-		Stuck: func() (bool, mono.Time) { return from.deaf > 0, g.instant(g.now) }})
+		Stalled: func() bool { return p.stalled }})
 	g.say(nil, "%v is taken in at stage %d", p, p.ticket.Stage())
 	slots, order := p.uses.Slots(), &from.order
 	if last := order.Last(slots[0]); last != nil && len(slots) == 1 && len(last.Holder.turns) == 1 {
@@ -144,21 +145,14 @@ func (g *gateway) advance(c *convoy) {
 	for len(c.waiting) > 0 {
 		first := c.waiting[0]
 		left := first.doubt.Left(g.instant(g.now), max(first.entered, c.answered)+answerWithin-g.now)
-		switch stage := first.ticket.Stage(); {
-		case left <= 0 || stage == admission.Passed || first.isWrite() && c.from.gone:
-			g.require(stage != admission.Passed || c.from.wasDeaf, "%v is refused, though its caller is waiting", first)
+		switch {
+		case left <= 0 || first.isWrite() && c.from.gone:
 			g.answer(c, first.doubt.Conclude(admission.Barred))
 			continue
-		case stage == admission.Waiting:
+		case first.ticket.Stage() == admission.Waiting:
 			g.awaitFence(c)
 		case g.chance(g.trouble / 4):
-			g.reach("caller takes no replies")
-			c.from.deaf, c.from.wasDeaf = c.from.deaf+1, true
-			g.awake(g.upTo(3*time.Second), func() {
-				c.from.deaf--
-				c.answered = g.now
-				g.advance(c)
-			})
+			g.awaitCaller(c)
 		default:
 			g.sendRun(c, g.now+left)
 		}
@@ -171,8 +165,25 @@ func (g *gateway) advance(c *convoy) {
 	}
 }
 
+// awaitCaller has a convoy wait until its caller has taken some replies.
+func (g *gateway) awaitCaller(c *convoy) {
+	g.reach("caller takes no replies")
+	c.waiting[0].stalled = c.waiting[0].stalled || g.chance(0.3)
+	for _, p := range c.waiting {
+		p.launched = false
+		for _, wake := range g.fence.Recall(p.ticket, g.instant(g.now)) {
+			wake()
+		}
+	}
+	g.awake(g.upTo(3*time.Second), func() {
+		c.answered = g.now
+		g.advance(c)
+	})
+}
+
 func (g *gateway) awaitFence(c *convoy) {
 	first, woken := c.waiting[0], false
+	first.awaited = true
 	_, begins := g.fence.Await(first.ticket, func() {
 		g.require(!woken, "%v is woken twice", first)
 		woken, c.answered = true, max(c.answered, first.ticket.Answered().Sub(g.instant(0)))
@@ -186,6 +197,7 @@ func (g *gateway) awaitFence(c *convoy) {
 func (g *gateway) insist() {
 	g.awake(g.upTo(100*time.Millisecond), func() {
 		wakes, again := g.fence.Insist(g.instant(g.now))
+		g.checkWaits()
 		if again {
 			g.insist()
 		}
@@ -198,12 +210,19 @@ func (g *gateway) insist() {
 
 func (g *gateway) sendRun(c *convoy, startBy time.Duration) {
 	var run []admission.Sent
+	pace := admission.Prompt
+	if len(c.turns) > 1 || g.chance(0.2) {
+		pace = admission.Slow
+	}
 	for i, p := range c.waiting {
-		if i > 0 && p.isWrite() && !run[i-1].Writes || !p.ticket.Launch() {
+		if i > 0 && p.isWrite() && !run[i-1].Writes || !p.ticket.Launch(pace) {
 			break
 		}
 		g.moment++
-		p.launchedAt = cmp.Or(p.launchedAt, g.moment)
+		if !p.launched && p.effectAt == 0 {
+			p.launchedAt, p.pace = g.moment, pace
+		}
+		p.launched = true
 		p.doubt.Sending(g.instant(g.now))
 		run = append(run, admission.Sent{Writes: p.isWrite(), Doubt: &p.doubt})
 	}

@@ -123,25 +123,43 @@ func (g *gateway) checkPassing(first, second *piped) {
 	case sharesSlot && second.isWrite() && second.from.hangsUp <= first.arrived:
 		g.require(false, "%v passes %v, whose caller had hung up", first, second)
 	case shows && second.enteredAt < first.enteredAt:
-		g.require(first.enteredAt < second.launchedAt, "%v passes %v, which was on its way", first, second)
-		g.require(g.mayPassUnsent(first, second), "%v passes %v, which had been taken in", first, second)
+		keys := namedByBoth(first, second)
+		g.require(first.enteredAt < second.launchedAt || second.pace == admission.Slow && len(keys) == 0, "%v passes %v, which was on its way", first, second)
+		g.require(g.mayPassUnsent(first, second, keys), "%v passes %v, which had been taken in", first, second)
 	}
 }
 
-// mayPassUnsent has the three cases in which a command need not wait for a write that its answer shows to be absent.
-func (g *gateway) mayPassUnsent(p, write *piped) bool {
+func (p *piped) names(key string) bool { return slices.Contains(strings.Fields(p.words), key) }
+
+// namedByBoth returns the keys of a write under which a command must wait for it.
+func namedByBoth(p, write *piped) []string {
+	return slices.DeleteFunc(slices.Concat(write.writes, write.takes), func(key string) bool {
+		bothTake := slices.Contains(p.takes, key) && slices.Contains(write.takes, key)
+		return !p.names(key) || !write.names(key) || bothTake
+	})
+}
+
+// mayPassUnsent has the cases in which a command need not wait for an unsent write, given the keys that both name.
+func (g *gateway) mayPassUnsent(p, write *piped, keys []string) bool {
 	if (!p.onlyReads || len(p.ahead) > 0) && p.entered <= write.entered+admission.Grace+time.Microsecond {
 		g.reach("writers go beside each other")
 		return true
 	}
-	names := func(p *piped, key string) bool { return slices.Contains(strings.Fields(p.words), key) }
-	for _, key := range slices.Concat(write.writes, write.takes) {
-		earlier := slices.DeleteFunc(slices.Clone(write.ahead), func(w *piped) bool { return !names(w, key) })
-		bothTake := slices.Contains(p.takes, key) && slices.Contains(write.takes, key)
-		if names(p, key) && names(write, key) && !bothTake && len(earlier) < admission.Depth {
-			return false
+	shallow := slices.ContainsFunc(keys, func(key string) bool {
+		return len(slices.DeleteFunc(slices.Clone(write.ahead), func(w *piped) bool { return !w.names(key) })) < admission.Depth
+	})
+	return !shallow || write.stalled || p.ended >= write.entered+admission.Patience
+}
+
+// checkWaits comes after the gateway has insisted. Only a write that is on its way, or is young, may still hold anybody up.
+func (g *gateway) checkWaits() {
+	for _, p := range g.commands {
+		if !p.awaited || p.over || p.ticket.Stage() != admission.Waiting {
+			continue
 		}
+		g.require(slices.ContainsFunc(g.commands, func(w *piped) bool {
+			young := !w.stalled && g.now <= w.entered+admission.Patience+time.Microsecond
+			return w.isWrite() && !w.over && w.enteredAt != 0 && w != p && (young || w.launched)
+		}), "%v is held up by writes that are not being sent", p)
 	}
-	g.reach("command passes a write of keys that it does not name")
-	return len(write.ahead) >= admission.Depth || p.ended >= write.entered+admission.Patience
 }

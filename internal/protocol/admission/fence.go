@@ -10,32 +10,36 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 )
 
-// A write that has not been launched may be passed in three cases, in which waiting would let one client stop the others.
-// Only its client's hang-up stops it then.
+// Nothing bounds how long a write stays unsent: it may be behind replies that its client is slow to take, or behind a slot that
+// is down. So it is waited for only within these limits. Beyond them it is passed, and only its client's hang-up stops it.
 const (
 	// Grace is for how long it may be passed by clients that write too. Otherwise pipelines that arrive together would run one after another.
 	Grace = 100 * time.Millisecond
-	// Depth is how many of a connection's unanswered writes are waited for in every case. A further one is waited for only under
-	// the keys that it names, and under each of those, only Depth further ones are.
+	// Depth is how many of a connection's unanswered writes are waited for in every case. Under each key, only Depth further ones are.
+	// Otherwise every command on a key would take all of Patience for as long as a client loads it.
 	Depth = 16
-	// Patience is for how long it is waited for on account of keys that one of the two does not name.
-	Patience = time.Second
+	// Patience is for how long it is waited for, from when it was taken in.
+	Patience = 250 * time.Millisecond
 )
 
 // Fence makes a client's own timeout final. Such a client may go on to read its key on another connection, and need not
 // have given any sign of leaving. So a command waits until these earlier writes have applied or never will:
 //
-//   - those of its keys, whether or not they have been launched;
-//   - those of its slots that have been launched, unless their clients are seen to be there still.
+//   - those that name one of its keys, if they have been launched or are within the limits above;
+//   - those that have been launched as Prompt, and may change what it sees without naming it, as a claim's release changes a pool;
+//   - all others of its slots that have been launched, unless their clients are seen to be there still.
 //
 // Whoever launches a write looks for its client's hang-up afterwards. So a command that comes after a hang-up either
 // waits for the write, or the write is never sent.
 //
-// A command's time does not run out here. The writes that it waits for have deadlines, and hand on any time that they gain.
+// The Fence refuses nothing, and a command's time does not run out here. Launched writes have deadlines, and hand on any time that they gain.
 //
 // The zero Fence is ready, and its methods may be called on any goroutine. Those that return functions have ended the
 // waits that were awaited with them, and the caller must run them.
 type Fence struct {
+	// Patience, unless zero, replaces the constant.
+	Patience time.Duration
+
 	// busy counts the queues of each slot, and spares most reads the lock.
 	busy [slot.Count + 1]atomic.Int32
 
@@ -65,18 +69,23 @@ type Arrival struct {
 	Now  mono.Time
 	// OnlyReads is set if no write has come together with it.
 	OnlyReads bool
-	// Stuck, unless nil, reports whether the write is known not to be getting on, and if so a time as for Leave.
+	// Stalled, unless nil, reports whether the write is known not to be launched soon, so that nobody need use up Patience on it.
 	// It runs under the lock of the Fence.
-	Stuck func() (stuck bool, answered mono.Time)
+	Stalled func() bool
 }
 
 // Enter takes a command in. Each Ticket that is not nil must Leave.
 func (f *Fence) Enter(a Arrival) *Ticket {
+	if len(a.Uses) > mostKeys {
+		a.Uses = a.Uses.coarsened()
+	}
 	writes, busy := slices.ContainsFunc(a.Uses, Use.writes), f.busy[everySlot].Load() > 0
-	for _, u := range a.Uses {
-		if f.busy[u.slot].Load() > 0 {
+	for i, u := range a.Uses {
+		if f.busy[u.slot].Load() > 0 && (i == 0 || a.Uses[i-1].slot != u.slot) {
 			busy = true
-			f.callRoll(u.name(allInSlot), a.Now, fewClients)
+			for _, c := range allInSlot {
+				f.callRoll(u.name(c), a.Now, fewClients)
+			}
 		}
 	}
 	if !writes && !busy {
@@ -92,7 +101,7 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 		f.follow(t, a, t.entered.Add(-Grace))
 	}
 	if writes {
-		t.from, t.uses, t.stuck = a.From, a.Uses, a.Stuck
+		t.from, t.uses, t.stalled = a.From, a.Uses, a.Stalled
 		f.take(t)
 	} else if t.awaited == 0 {
 		return nil
@@ -120,24 +129,26 @@ func (f *Fence) follow(t *Ticket, a Arrival, takenUpTo mono.Time) {
 		for _, c := range conflicts[u.access].follows {
 			follow(u, c)
 		}
-		if q := f.queues[u.name(allInSlot)]; q != nil && q.presentAt < a.Now {
-			q.wait(t, forAbsent, t.entered-1)
+		for _, c := range allInSlot {
+			if q := f.queues[u.name(c)]; q != nil && q.presentAt < a.Now {
+				q.wait(t, forAbsent, t.entered-1)
+			}
 		}
 	}
 }
 
-// take lists a new write.
+// take lists a new write under the keys that it names.
 func (f *Fence) take(t *Ticket) {
 	c := t.from
 	c.writes++
 	if t.deep = c.writes > Depth; t.deep && c.deep == nil {
 		c.deep = map[uint64]int{}
 	}
-	for u, class := range t.uses.classes {
-		if t.deep && class.isOfKey() {
+	for u, class := range t.uses.keyClasses {
+		if t.deep {
 			c.deep[u.name(class)]++
 		}
-		if !t.deep || class.isOfKey() && c.deep[u.name(class)] <= Depth {
+		if !t.deep || c.deep[u.name(class)] <= Depth {
 			q := f.queueFor(u, class)
 			q.taken.add(q, t, t.entered)
 		}
@@ -165,25 +176,45 @@ func (f *Fence) Leave(t *Ticket, answered mono.Time) (wakes []func()) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	t.answered = max(t.answered, answered)
-	t.pass()
-	return f.remove(t, nil)
+	t.stage.Store(uint32(left))
+	wakes = f.remove(t, answered, func(*entry) bool { return true })
+	if t.from != nil {
+		t.from.forget(t)
+	}
+	t.wake, t.from = nil, nil
+	return wakes
 }
 
-func (f *Fence) remove(t *Ticket, wakes []func()) []func() {
-	for e := t.entries; e != nil; e = e.sibling {
+// Recall makes a write that has Landed count as unsent again. It must come before any wait that has no deadline. The time is as for Leave.
+func (f *Fence) Recall(t *Ticket, answered mono.Time) (wakes []func()) {
+	if t == nil || !t.launched {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	t.launched = false
+	return f.remove(t, answered, func(e *entry) bool { return e.list == &e.queue.launched })
+}
+
+// remove takes some of a ticket's entries out of their queues.
+func (f *Fence) remove(t *Ticket, answered mono.Time, goes func(*entry) bool) (wakes []func()) {
+	t.answered = max(t.answered, answered)
+	var gone *entry
+	for link := &t.entries; *link != nil; {
+		e := *link
+		if !goes(e) {
+			link = &e.sibling
+			continue
+		}
 		if q := e.queue; e.list == &q.taken || e.list == &q.launched {
 			q.answered = max(q.answered, t.answered)
 		}
 		e.unlink()
+		*link, e.sibling, gone = e.sibling, gone, e
 	}
-	for e := t.entries; e != nil; e = e.sibling {
+	for e := gone; e != nil; e = e.sibling {
 		wakes = f.release(e.queue, wakes)
 	}
-	if t.from != nil {
-		t.from.forget(t)
-	}
-	t.entries, t.wake, t.from = nil, nil, nil
 	return wakes
 }
 
@@ -201,8 +232,8 @@ func (c *Connection) forget(t *Ticket) {
 		c.deep = nil
 		return
 	}
-	for u, class := range t.uses.classes {
-		if name := u.name(class); t.deep && class.isOfKey() {
+	for u, class := range t.uses.keyClasses {
+		if name := u.name(class); t.deep {
 			if c.deep[name]--; c.deep[name] == 0 {
 				delete(c.deep, name)
 			}

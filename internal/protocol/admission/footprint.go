@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -77,6 +78,27 @@ func (f *Footprint) AddBasket(r *basket.Request) {
 	}
 }
 
+// mostKeys is how many of a command's uses a Fence keeps apart. Each takes time under a lock that all commands share.
+const mostKeys = 64
+
+// coarsened returns a footprint in which the uses beyond mostKeys stand for their slots, as those of a script do.
+func (f Footprint) coarsened() Footprint {
+	var seen [slot.Count]Access
+	few := slices.Clone(f[:mostKeys])
+	for _, u := range f[mostKeys:] {
+		whole := ReadsSlot
+		if u.writes() {
+			whole = WritesSlot
+		}
+		if u.slot == everySlot {
+			few = append(few, u)
+		} else if seen[u.slot] < whole {
+			seen[u.slot], few = whole, append(few, Use{slot: u.slot, access: whole})
+		}
+	}
+	return few
+}
+
 // Slots returns each of them once.
 func (f Footprint) Slots() []int {
 	slots := make([]int, len(f))
@@ -106,18 +128,36 @@ const (
 	takesOfKey
 	releasesInSlot
 	scriptsInSlot
-	allInSlot
+	promptInSlot
+	slowInSlot
 )
+
+// allInSlot has every launched write of a slot.
+var allInSlot = []class{promptInSlot, slowInSlot}
 
 func (c class) isOfKey() bool { return c <= takesOfKey }
 
-// classes yields those to which each use belongs.
-func (f Footprint) classes(yield func(Use, class) bool) {
-	for _, u := range f {
-		for _, c := range conflicts[u.access].joins {
-			if !yield(u, c) {
-				return
+// classes yields those to which each use belongs once it has been launched.
+func (f Footprint) classes(pace Pace) iter.Seq2[Use, class] {
+	return func(yield func(Use, class) bool) {
+		for _, u := range f {
+			for _, c := range conflicts[u.access].joins {
+				if pace == Slow && !c.isOfKey() {
+					c = slowInSlot
+				}
+				if !yield(u, c) {
+					return
+				}
 			}
+		}
+	}
+}
+
+// keyClasses yields those to which each use belongs from the start.
+func (f Footprint) keyClasses(yield func(Use, class) bool) {
+	for u, c := range f.classes(Prompt) {
+		if c.isOfKey() && !yield(u, c) {
+			return
 		}
 	}
 }
@@ -125,11 +165,11 @@ func (f Footprint) classes(yield func(Use, class) bool) {
 // conflicts says to which classes an access belongs, and which it must follow.
 var conflicts = [...]struct{ joins, follows []class }{
 	Reads:      {nil, changesOfKey},
-	ReadsSlot:  {nil, []class{allInSlot}},
-	Sets:       {[]class{writesOfKey, allInSlot}, changesOfKey},
-	Writes:     {[]class{writesOfKey, releasesInSlot, allInSlot}, changesOfKey},
-	Takes:      {[]class{takesOfKey, allInSlot}, []class{writesOfKey, releasesInSlot, scriptsInSlot}},
-	WritesSlot: {[]class{scriptsInSlot, allInSlot}, []class{allInSlot}},
+	ReadsSlot:  {nil, []class{promptInSlot}},
+	Sets:       {[]class{writesOfKey, promptInSlot}, changesOfKey},
+	Writes:     {[]class{writesOfKey, releasesInSlot, promptInSlot}, changesOfKey},
+	Takes:      {[]class{takesOfKey, promptInSlot}, []class{writesOfKey, releasesInSlot, scriptsInSlot}},
+	WritesSlot: {[]class{scriptsInSlot, promptInSlot}, []class{promptInSlot}},
 }
 
 var changesOfKey = []class{writesOfKey, takesOfKey, releasesInSlot, scriptsInSlot}

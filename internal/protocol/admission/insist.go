@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -52,26 +53,18 @@ func (f *Fence) Await(t *Ticket, wake func()) (waiting, first bool) {
 }
 
 // Insist must be called from time to time, for as long as it returns again. It takes out of the awaited commands' way the writes
-// of other keys whose clients are there, those whose Patience is up, and those that are stuck, which are Passed.
+// of other keys whose clients are there, and the unsent ones that are Stalled or whose Patience is up.
 func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
 	queues, again := f.inTheWay(now)
 	for _, q := range queues {
-		if q.class == allInSlot {
+		if slices.Contains(allInSlot, q.class) {
 			f.callRoll(q.name, now, math.MaxInt)
 		}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, q := range queues {
-		for _, write := range q.passStuck() {
-			if write.wake != nil {
-				wakes = append(wakes, write.wake)
-			}
-			wakes = f.remove(write, wakes)
-		}
-		for !q.class.isOfKey() && q.taken.hasAnyUpTo(now.Add(-Patience)) {
-			q.taken.first.unlink()
-		}
+		q.passUnsent(now.Add(-cmp.Or(f.Patience, Patience)))
 		wakes = f.release(q, wakes)
 	}
 	return wakes, again
@@ -93,20 +86,13 @@ func (f *Fence) inTheWay(now mono.Time) (queues []*queue, some bool) {
 	return queues, len(f.awaited) > 0
 }
 
-// passStuck marks as Passed the stuck writes that somebody waits for, and returns them.
-func (q *queue) passStuck() (passed []*Ticket) {
-	for kind := range forAbsent {
-		last := q.waits[kind].last
-		for e := q.awaitedBy(kind).first; e != nil && last != nil && e.at <= last.at; e = e.next {
-			w := e.ticket
-			if w.Stage() == Launched || w.stuck == nil {
-				continue
-			}
-			if stuck, answered := w.stuck(); stuck && w.pass() {
-				w.answered = max(w.answered, answered)
-				passed = append(passed, w)
-			}
+// passUnsent drops the unsent writes that are Stalled, or were taken in up to some time.
+func (q *queue) passUnsent(upTo mono.Time) {
+	for e := q.taken.first; e != nil; {
+		w, next := e.ticket, e.next
+		if !w.launched && (e.at <= upTo || w.stalled != nil && w.stalled()) {
+			e.unlink()
 		}
+		e = next
 	}
-	return passed
 }

@@ -10,7 +10,7 @@ import (
 type Ticket struct {
 	fence *Fence
 	stage atomic.Uint32
-	// deep is set if it came beyond its connection's Depth, and launched once it has been Launched.
+	// deep is set if it came beyond its connection's Depth, and launched from its Launch until any Recall.
 	deep, launched bool
 	// entered is the time, made unique.
 	entered, answered mono.Time
@@ -20,9 +20,9 @@ type Ticket struct {
 	wake    func()
 
 	// These are a write's.
-	from  *Connection
-	uses  Footprint
-	stuck func() (bool, mono.Time)
+	from    *Connection
+	uses    Footprint
+	stalled func() bool
 }
 
 // Stage is how far a Ticket has got.
@@ -35,8 +35,17 @@ const (
 	Clear
 	// Launched means that the write may be on its way.
 	Launched
-	// Passed means that the command must never be sent: it was stuck in the way of a later one, or has left.
-	Passed
+	left
+)
+
+// Pace is how soon a write can be expected to end once it has been launched.
+type Pace uint8
+
+const (
+	// Prompt means within one commit in its only slot.
+	Prompt Pace = iota
+	// Slow means that a node may make it wait for others, or that it depends on several slots.
+	Slow
 )
 
 // Stage returns the ticket's.
@@ -49,8 +58,6 @@ func (t *Ticket) Stage() Stage {
 
 func (t *Ticket) move(from, to Stage) bool { return t.stage.CompareAndSwap(uint32(from), uint32(to)) }
 
-func (t *Ticket) pass() bool { return t.move(Waiting, Passed) || t.move(Clear, Passed) }
-
 // Answered is for a ticket that has stopped Waiting. It returns the latest time with which a write in its way left.
 // The command's own time starts afresh then.
 func (t *Ticket) Answered() mono.Time {
@@ -61,7 +68,7 @@ func (t *Ticket) Answered() mono.Time {
 
 // Launch must come before whatever could make a write apply, and before the last look for its client's hang-up.
 // It reports whether the write may be sent.
-func (t *Ticket) Launch() bool {
+func (t *Ticket) Launch(pace Pace) bool {
 	if t == nil || t.uses == nil {
 		return t.Stage() == Clear
 	}
@@ -70,7 +77,7 @@ func (t *Ticket) Launch() bool {
 	defer f.mu.Unlock()
 	if t.move(Clear, Launched) && !t.launched {
 		t.launched = true
-		for u, class := range t.uses.classes {
+		for u, class := range t.uses.classes(pace) {
 			q := f.queueFor(u, class)
 			q.launched.add(q, t, f.latest)
 		}
@@ -78,7 +85,7 @@ func (t *Ticket) Launch() bool {
 	return t.Stage() == Launched
 }
 
-// Land undoes Launch, once what was sent has applied or never will.
+// Land allows another Launch, once what was sent has applied or never will. Others go on waiting for the write.
 func (t *Ticket) Land() {
 	if t != nil {
 		t.move(Launched, Clear)

@@ -36,7 +36,6 @@ type caller struct {
 	connection admission.Connection
 	// onlyReads is as in Expect.
 	onlyReads bool
-	spans     stuckSpans
 
 	mu    sync.Mutex
 	order admission.Order[holder]
@@ -64,7 +63,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 
 	c.mu.Lock()
 	for _, f := range commands {
-		c.admit(f, now)
+		f.Ticket = c.enter(f.Uses, now, nil)
 		c.lineUp(f)
 	}
 	for _, l := range c.opened {
@@ -132,9 +131,6 @@ func (c *caller) mayWrite(f *resp.Forwarded, since mono.Time, now time.Time) *wi
 	}
 	if pauses.sleptOn(f.Received, now) {
 		return errPaused
-	}
-	if f.Ticket.Stage() == admission.Passed {
-		return errPassed
 	}
 	return nil
 }

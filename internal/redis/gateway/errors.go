@@ -12,7 +12,6 @@ var (
 	errUnknown = wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be")
 	errHungUp  = wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes")
 	errPaused  = wire.Errorf(wire.TryAgain, "the write was not run, because the gateway was paused while it waited")
-	errPassed  = wire.Errorf(wire.TryAgain, "the write was not run, because it held up other connections while one of its slots was down, or its client was taking no replies")
 	errFenced  = wire.Errorf(wire.TryAgain, "an earlier write of its keys has not ended; see tutti status")
 	errBusy    = wire.Errorf(wire.TryAgain, "the cluster or the gateway is overloaded")
 	errNoReply = wire.Errorf(wire.ClusterDown, "no leader answered in time; see tutti status")
@@ -69,10 +68,7 @@ func notApplied(obstacle error) *wire.Error {
 
 // neverSent is notApplied for a command that the fence may have stopped.
 func neverSent(t *admission.Ticket, obstacle error) *wire.Error {
-	switch stage := t.Stage(); {
-	case stage == admission.Passed:
-		return errPassed
-	case stage == admission.Waiting && obstacle == nil:
+	if t.Stage() == admission.Waiting && obstacle == nil {
 		return errFenced
 	}
 	return notApplied(obstacle)

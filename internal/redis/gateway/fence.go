@@ -50,21 +50,21 @@ func (c *caller) hungUpBy(by mono.Time) bool {
 	return !c.sender.SeenAfter(by-1) && !c.sender.Connected(by)
 }
 
-// enter takes in a command. If it is a write, stuck is as in admission.Arrival.
-func (c *caller) enter(uses admission.Footprint, now time.Time, stuck func() (bool, mono.Time)) *admission.Ticket {
+// enter takes in a command. Stalled is as in admission.Arrival.
+func (c *caller) enter(uses admission.Footprint, now time.Time, stalled func() bool) *admission.Ticket {
 	g := c.gateway
-	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), OnlyReads: c.onlyReads, Stuck: stuck})
+	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), OnlyReads: c.onlyReads, Stalled: stalled})
 }
 
-// admit takes in a command, which must then be ended by reply or fail.
-func (c *caller) admit(f *resp.Forwarded, now time.Time) {
-	var stuck func() (bool, mono.Time)
-	if f.Writes {
-		stuck = func() (bool, mono.Time) { return c.isStuck(f) }
+// recall is for commands that are about to wait for their caller, which may take any time.
+func (g *Gateway) recall(commands ...*resp.Forwarded) {
+	now := g.pauses.instant(time.Now())
+	for _, f := range commands {
+		wakeAll(g.fence.Recall(f.Ticket, now))
 	}
-	f.Ticket = c.enter(f.Uses, now, stuck)
 }
 
+// reply or fail must end each command that has entered.
 func (g *Gateway) reply(f *resp.Forwarded, reply []byte) {
 	if f.Ticket != nil {
 		g.leave(f.Ticket, time.Now())

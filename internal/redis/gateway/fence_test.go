@@ -36,7 +36,9 @@ func gatewayTo(t *testing.T, n resp.Backend, l net.Listener) *Gateway {
 	server := resp.NewServer(resp.Config{Backend: n, Flushable: true})
 	go server.Serve(l)
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
-	return startGateway(t, Config{Addrs: []string{l.Addr().String()}})
+	g := startGateway(t, Config{Addrs: []string{l.Addr().String()}})
+	g.fence.Patience = time.Hour // A busy machine must not use it up.
+	return g
 }
 
 func startSlowWay(t *testing.T) (*slowWay, *Gateway) {
@@ -114,7 +116,9 @@ func TestAReadOfAPoolWaitsForTheReleaseOfItsLastClaim(t *testing.T) {
 func (g *Gateway) fences(key string) bool {
 	var uses admission.Footprint
 	uses.Add(admission.Reads, []byte(key))
-	return !(&caller{gateway: g}).passFence(uses, time.Now())
+	read := (&caller{gateway: g, onlyReads: true}).enter(uses, time.Now(), nil)
+	defer g.leave(read, time.Time{})
+	return read != nil
 }
 
 func TestACommandWaitsForAWriteOfOtherKeysOfItsSlotWhoseCallerHasHungUp(t *testing.T) {
@@ -146,7 +150,7 @@ func TestAFlushThatTheClusterRefusesStaysOutOfTheFence(t *testing.T) {
 	var uses admission.Footprint
 	uses.Add(admission.Sets, []byte("k"))
 	endless := (&caller{gateway: g, connection: admission.Connection{HungUp: func(mono.Time) bool { return false }}}).enter(uses, time.Now(), nil)
-	endless.Launch()
+	endless.Launch(admission.Prompt)
 	c.script("FLUSHALL => ERR FLUSHALL and FLUSHDB work only...")
 }
 
@@ -172,31 +176,62 @@ func TestNoCommandWaitsForAWriteOfOtherKeys(t *testing.T) {
 	}
 }
 
-func TestAWriteThatCannotBeSentIsRefusedOnceItHasHeldUpAnotherCaller(t *testing.T) {
-	t.Run("its caller takes no replies", func(t *testing.T) {
-		_, g, c := setUp(t)
-		large := strings.Repeat("l", 1<<20)
-		c.script("SET k " + large + " => OK")
-		const reads = 30
-		c.send(append(slices.Repeat([]string{"GET k"}, reads), "SET {k}2 late")...)
-		await(t, "the write has been taken in", func() bool { return g.fences("{k}2") })
-		call(t, g).script("GET {k}2 => nil")
-		c.expect(append(slices.Repeat([]string{large}, reads), "NOTAPPLIED...")...)
-		c.script("GET {k}2 => nil")
-	})
+func TestAWriteThatCannotBeSentIsPassedAndNotRefused(t *testing.T) {
+	large := strings.Repeat("l", 1<<20)
+	// The second is sent at once, and is turned down for want of room for its reply.
+	for write, reply := range map[string]string{"SET {k}2 late": "OK", "GETSET other late": large} {
+		t.Run("its caller takes no replies before "+write, func(t *testing.T) {
+			_, g, c := setUp(t)
+			key := strings.Fields(write)[1]
+			c.send("SET k "+large, "SET "+key+" "+large)
+			c.expect("OK", "OK")
+			const reads = 30
+			c.send(append(slices.Repeat([]string{"GET k"}, reads), write)...)
+			await(t, "the write has been taken in", func() bool { return g.fences(key) })
+			call(t, g).script("EXISTS " + key + " => 1")
+			c.expect(append(slices.Repeat([]string{large}, reads), reply)...)
+			c.script("GET " + key + " => late")
+		})
+	}
 	t.Run("another of its slots is down", func(t *testing.T) {
 		t.Parallel()
 		l := listenAnywhere(t)
 		var up atomic.Bool
 		g := gatewayTo(t, choosy{newTestNode(l), kv.Electing, func(r *kv.Request) bool { return r.Slot == slot.Of("b") && !up.Load() }}, l)
+		g.fence.Patience = time.Millisecond
 		c := call(t, g)
-		c.send("CAS.DO {a}request SET a late SET b late")
+		c.send("GET b", "MSET a late b late")
 		await(t, "the write has been taken in", func() bool { return g.fences("a") })
 		call(t, g).script("GET a => nil")
 		up.Store(true)
-		c.expect("NOTAPPLIED...")
-		c.script("GET a => nil")
+		c.expect("nil", "OK")
 	})
+}
+
+func TestACostlyScriptHoldsUpOnlyItsOwnKeysUntilItsCallerHangsUp(t *testing.T) {
+	n, g := startSlowWay(t)
+	c := call(t, g)
+	c.script("EXISTS k => 0")
+	n.holdsNext.Store(true)
+	c.send("EVAL redis.call('incr',KEYS[1]) 1 k")
+	defer n.testNode.Submit(<-n.held)
+	if !g.fences("k") || g.fences("{k}2") {
+		t.Error("just the script's key must be fenced")
+	}
+	c.Close()
+	await(t, "the slot is fenced", func() bool { return g.fences("{k}2") })
+}
+
+func TestAWriteBehindReadsIsRefusedAfterALongPause(t *testing.T) {
+	p := newPauseWatch(discard)
+	woke := p.start.Add(2 * longestGap)
+	unnoticed := p.untilDrained(woke)
+	p.beat(woke)
+	for _, wait := range []time.Duration{unnoticed, p.untilDrained(woke)} {
+		if read := woke.Add(wait); !p.sleptOn(read, read) {
+			t.Errorf("the reads wait for %v, and the write that is read next counts as fresh", wait)
+		}
+	}
 }
 
 // unhurried is a node that takes a while over each request.

@@ -25,7 +25,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
-	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/protocol/admission"
@@ -80,8 +79,6 @@ type Gateway struct {
 	fence     admission.Fence
 	sockets   *tcp.LocalSockets
 	sources   sources
-	// timedOutAt has for each ensemble the instant at which a line's time last ran out there, or zero if one has been answered since.
-	timedOutAt [slot.Count]atomic.Int64
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
 	// inNode is set for the gateway inside a node, which announces its writes and is client.Relay.Hasty. A node's clients have

@@ -201,15 +201,12 @@ func (l *line) awaitPlace(cluster *client.Client) {
 	l.advance()
 }
 
-// failHopeless ends the first commands, for as long as they have been passed or their time is up. Deadlines rise along a line.
+// failHopeless ends the first commands, for as long as their time is up. Deadlines rise along a line.
 func (l *line) failHopeless(now time.Time) {
 	failed := 0
 	for _, f := range l.waiting {
-		if f.Ticket.Stage() != admission.Passed && now.Before(l.deadline(f)) {
+		if now.Before(l.deadline(f)) {
 			break
-		}
-		if f.Ticket.Stage() == admission.Clear && l.obstacle != nil && !errors.Is(l.obstacle, client.ErrBusy) {
-			l.caller.noteTimeout(l.turn.Slot, now)
 		}
 		l.fail(f, neverSent(f.Ticket, l.obstacle))
 		failed++
@@ -252,7 +249,7 @@ func (l *line) prepare(now time.Time) bool {
 	if relay.Announcement != "" {
 		commands = commands[:l.announcing.covers]
 	}
-	l.length, l.writes = launchRun(commands)
+	l.length, l.writes = l.launchRun(commands)
 	if l.length == 0 {
 		return false
 	}
@@ -295,9 +292,13 @@ func nextRun(commands []*resp.Forwarded) []*resp.Forwarded {
 }
 
 // launchRun launches as much of the next run as the fence lets go. It returns the number of commands, and how many of those write.
-func launchRun(commands []*resp.Forwarded) (length, writes int) {
+func (l *line) launchRun(commands []*resp.Forwarded) (length, writes int) {
+	pace := admission.Prompt
+	if l.costly {
+		pace = admission.Slow
+	}
 	for _, f := range nextRun(commands) {
-		if !f.Ticket.Launch() {
+		if !f.Ticket.Launch(pace) {
 			break
 		}
 		length++
@@ -357,9 +358,6 @@ func (l *line) gotReplies(replies [][]byte) {
 			run[i].Fate = fates[wire.Judge(replies[i])]
 		}
 	}
-	if run[0].Fate == admission.Answered {
-		l.caller.noteLife(l.turn.Slot)
-	}
 	over := admission.Settle(run)
 	for i, sent := range run[:over] {
 		if sent.Fate == admission.Unknown {
@@ -388,6 +386,7 @@ func (l *line) makeRoom(tooBig *wire.Error) {
 	if size == 0 && l.waiting[0].Scripted {
 		l.caller.noteCost(placeCost)
 	}
+	l.caller.gateway.recall(l.waiting[:min(len(l.waiting), maxRun)]...)
 	// The margin lets a value that keeps growing be read at last.
 	l.waiting[0].Reserve(size+size/8, func(waited bool, err *wire.Error) {
 		l.justAnswered = l.justAnswered || waited

@@ -86,8 +86,12 @@ func (p *pauseWatch) sleptOn(received, now time.Time) bool {
 	return gap{*p.pulse.Load(), now}.length() > longestGap || p.pause.Load().mayHaveHeld(received)
 }
 
-// untilDrained returns for how much longer the sockets may hold commands that have sat out a stall.
+// untilDrained returns for how much longer the sockets may hold writes that have sat out a stall, and will still be sent.
+// Those that have sat out a pause are refused if they are read in time, so then nothing may delay the reading.
 func (p *pauseWatch) untilDrained(now time.Time) time.Duration {
+	if p.sleptOn(now, now) {
+		return 0
+	}
 	if (gap{*p.pulse.Load(), now}).length() > longestStall {
 		return drainTime
 	}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"strconv"
 	"time"
 
@@ -28,8 +27,6 @@ type span struct {
 	awaited int
 	// answered is as in a line.
 	answered time.Time
-	// suspected belongs to stuckSpans.
-	suspected bool
 }
 
 // valueCopies is how often a value is held on its way to the reply.
@@ -47,10 +44,7 @@ func (c *caller) Span(f *resp.Forwarded, call command.Call) {
 			s.awaited++
 		}
 	}
-	if slices.ContainsFunc(slots, c.isSilent) {
-		c.spans.suspect(s)
-	}
-	c.admit(f, time.Now())
+	f.Ticket = c.enter(f.Uses, time.Now(), s.call.MetOutage)
 	c.mu.Unlock()
 	s.takeTurn(f.Arrived)
 }
@@ -71,26 +65,25 @@ func (s *span) start() {
 	c, f := s.caller, s.command
 	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
 	s.call.Timeout = time.Until(deadline)
-	switch stage := f.Ticket.Stage(); {
+	switch {
 	case s.call.Timeout <= 0 && cluster == nil:
 		s.fail(notApplied(c.account.lastTrouble()))
-	case s.call.Timeout <= 0 || stage == admission.Passed:
+	case s.call.Timeout <= 0:
 		s.fail(neverSent(f.Ticket, nil))
 	case cluster == nil:
 		time.AfterFunc(retryAfter, s.start)
-	case stage == admission.Waiting:
+	case f.Ticket.Stage() == admission.Waiting:
 		s.awaited++
 		c.gateway.awaitFence(f.Ticket, s.takeTurn)
 	default:
 		s.call.Span(client.Span{Args: s.args, Room: s.room, Sender: s, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
-		c.spans.start(s)
 		cluster.Start(&s.call)
 	}
 }
 
 // Waiting implements client.Sender.
 func (s *span) Waiting(time.Time) bool {
-	return s.command.Ticket.Launch() && s.hindrance(time.Now()) == nil
+	return s.command.Ticket.Launch(admission.Slow) && s.hindrance(time.Now()) == nil
 }
 
 func (s *span) hindrance(now time.Time) *wire.Error {
@@ -116,6 +109,8 @@ func (s *span) ended() {
 	case refusal != nil && refusal.Code == wire.TooBig:
 		size, _ := strconv.Atoi(refusal.Text)
 		s.room = size + size/8
+		f.Ticket.Land()
+		s.caller.gateway.recall(f)
 		f.Reserve(valueCopies*s.room, s.roomMade)
 	default:
 		s.fail(cmp.Or(lastingError(err), s.hindrance(time.Now()), notApplied(err)))
@@ -128,7 +123,6 @@ func (s *span) fail(err *wire.Error) {
 }
 
 func (s *span) endTurns(answered time.Time) {
-	s.caller.spans.end(s)
 	for i := range s.turns {
 		s.caller.endTurn(&s.turns[i], answered)
 	}

@@ -146,7 +146,7 @@ func (c *caller) Flush(arrived time.Time) *wire.Error {
 		uses.AddEverything()
 		f := &resp.Forwarded{Received: arrived, Ticket: c.enter(uses, time.Now(), nil)}
 		defer func() { g.leave(f.Ticket, time.Now()) }()
-		if !g.awaitTicket(f.Ticket, cluster.deadline) || !f.Ticket.Launch() {
+		if !g.awaitTicket(f.Ticket, cluster.deadline) || !f.Ticket.Launch(admission.Slow) {
 			return errFenced
 		}
 		now := time.Now()

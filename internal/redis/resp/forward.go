@@ -198,13 +198,6 @@ func (f *Forwarded) Unheard() bool {
 	return r.broken
 }
 
-// Deaf reports whether the caller has stopped taking its replies, so that the command may have to wait for it.
-func (f *Forwarded) Deaf() bool {
-	const after = 20 * time.Millisecond
-	r := &f.request.conn.replies
-	return r.writing.Load() && time.Since(r.lastSent()) >= after && f.request.conn.forwarder.roomless.Load() > 0
-}
-
 // Reserve makes room for a reply of the given size, and then calls done on a goroutine of its own.
 // If the connection has much waiting already, that is only when all earlier replies have been sent.
 // So a caller that does not read its replies holds up nobody else, and holds little memory.
@@ -222,10 +215,7 @@ func (f *Forwarded) Reserve(size int, done func(waited bool, err *wire.Error)) {
 		return
 	}
 	waits := r.sending || r.first != s
-	roomless := &s.conn.forwarder.roomless
-	roomless.Add(1)
 	f.onTurn = func() {
-		roomless.Add(-1)
 		// Until Reply has copied it, a reply is held twice. Up to burst, the Go client reuses its buffers.
 		if !s.conn.budget.cover(&s.replyLoan, size+max(size-burst, 0)) {
 			done(waits, errNoBuffer)
@@ -278,8 +268,6 @@ type forwarder struct {
 	// received is when input was last read, and overdue is set, on any goroutine, if a request has failed since.
 	received time.Time
 	overdue  atomic.Bool
-	// roomless counts the commands that wait in Reserve.
-	roomless atomic.Int32
 	// readUses backs the Uses of a Pipelined.
 	readUses [2]admission.Use
 }

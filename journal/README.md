@@ -55,6 +55,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [orphans](orphans.md), [extending-a-hold](extending-a-hold.md) | a stock client's timeout made final at a gateway; more time for a fan |
 | [admission](admission.md) | one way through a gateway: the fence, order and doubt, and what they cost; it replaces the orphans |
 | [fence-that-waits](fence-that-waits.md) | a gateway's commands wait for earlier writes, where they used to refuse them |
+| [fence-that-refuses-nothing](fence-that-refuses-nothing.md) | the wait for unsent writes gets a bound, in place of guesses about which are stuck |
 | [one-order-of-waiting](one-order-of-waiting.md) | one queue for marked keys, in place of turns, lulls and limits of time |
 | [steering](steering.md) | nodes forward their stock clients' commands around a change of leader |
 | [declared-watches](declared-watches.md) | `WATCH` only after a declaration that is sure to be repeated; it replaces the kept watches |
@@ -155,6 +156,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W84](w84-ok-to-stop-between-lists.md) | `ok-to-stop` ignored the lists in the middle of a move |
 | [W85](w85-backup-of-closed-slots.md) | a backup of closed slots passed for a complete one |
 | [W86](w86-resolve-hides-timers.md) | `tutti resolve` showed a confirm as no change |
+| [W87](w87-write-behind-reads.md) | a write behind reads survived a long pause |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
 | [S26](s26-others-replies.md) | one user's saved replies were held against the others (partly open) |
 | [S27](s27-overwrites-wedge-a-disk.md) | overwrites used the last block of a full disk (partly open) |
@@ -182,6 +184,9 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (open only beside 0.3.0) |
 | [S60](s60-logins-that-are-always-late.md) | a gateway's queue of logins never recovered |
 | [S62](s62-foundings-that-grew.md) | a founding waited for more nodes than the cluster had |
+| [S66](s66-steady-reader.md) | a caller that read steadily was refused |
+| [S67](s67-scripts-stall-a-slot.md) | one client's scripts stopped a sale in their slot |
+| [S68](s68-dead-ensemble-at-the-fence.md) | a dead ensemble stalled sound slots at a gateway |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
 | [R30](r30-no-page-for-a-dead-cell.md) | nothing paged when a whole cell was dead |

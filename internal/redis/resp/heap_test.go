@@ -91,7 +91,7 @@ func appetites() []appetite {
 		{name: "large writes", request: always(encode("GETSET", "{a}large", large)), times: 4},
 		{name: "a half-sent request", request: always(encode("SET", "a", large)[:900_000])},
 		{name: "an open transaction", request: always(encode("MULTI"), bytes.Repeat(encode("SET", "a", "1"), 2000))},
-		{name: "watched keys", request: always(encode("AUTH", "default"+watcherSuffix, "x"), repeated("WATCH", longKey, 2000))},
+		{name: "watched keys", request: always(encode("HELLO", "3", "SETNAME", keepsWatch), repeated("WATCH", longKey, 2000))},
 		{name: "transactions with scripts", times: 8,
 			request: always(encode("TUTTI.EXEC", "", "2", "ECHO", large, "4", "EVAL_RO", "return 1", "1", "b"))},
 		{name: "new scripts", times: 12, request: func(i int) []byte {

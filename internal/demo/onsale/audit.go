@@ -11,7 +11,7 @@ type Audit struct {
 	Sold int `json:"sold"`
 	Held int `json:"held"`
 	Free int `json:"free"`
-	// Unread counts seats that could not be read in time. A sale with any has not passed.
+	// Unread counts seats whose values or timers could not be read in time. A sale with any has not passed.
 	Unread int `json:"unread"`
 	// Obstacle is the last reason why.
 	Obstacle string `json:"obstacle,omitempty"`
@@ -33,6 +33,10 @@ func (a *Audit) add(part Audit) {
 type auditor struct {
 	Audit
 	rows claims
+	// untimed has the seats whose timers are to be read, and timing those being read. Timed counts those that are judged.
+	untimed []occupied
+	timing  map[*Op]occupied
+	timed   int
 	// These bound the sum of its live claims that have no timer.
 	surelySold, maybeSold int64
 }
@@ -44,8 +48,10 @@ func (a *auditor) count(e *event, err error) {
 		}
 		return
 	}
-	for _, s := range e.seen {
-		a.Unread--
+	for i, s := range e.seen {
+		if a.Unread--; s.id != 0 {
+			a.untimed = append(a.untimed, occupied{block: block{row: e.block.row, first: uint8(i), count: 1}, sighting: s})
+		}
 		switch {
 		case s.id == 0:
 			a.Free++

@@ -17,6 +17,7 @@ const (
 	DoubleSale    Fault = "double sale"
 	LostHold      Fault = "lost hold"
 	LateEnd       Fault = "late end"
+	WrongTimer    Fault = "wrong timer"
 	StaleRead     Fault = "stale read"
 	TornGroup     Fault = "torn group"
 	UndoneTimeout Fault = "undone timeout"

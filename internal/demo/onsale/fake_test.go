@@ -20,6 +20,7 @@ const (
 	tearsGroups
 	expiresEarly
 	expiresApart
+	keepsTimers
 	appliesAfterTimeout
 	revertsAfterTimeout
 	appliesRefused
@@ -188,6 +189,8 @@ func (s *fakeStore) write(op *Op) Outcome {
 		e := fakeEntry{Item: client.Item{Value: op.Value, Version: s.version}}
 		if op.Kind == Hold {
 			e.expiry = now.Add(op.TTL + late)
+		} else if s.slips(keepsTimers) {
+			e.expiry = s.entries[key].expiry
 		}
 		if i > 0 && op.Kind == Confirm && s.slips(tearsGroups) {
 			continue

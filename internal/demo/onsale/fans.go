@@ -19,6 +19,7 @@ const (
 	rechecking
 	// From here on, requests are no part of the figures.
 	auditing
+	timing
 	// The rest concern the pool (stock.go).
 	stocking
 	probing

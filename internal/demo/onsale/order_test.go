@@ -38,6 +38,9 @@ func (s *fakeStore) sums() (held, sold int64) {
 
 // command knows only the commands that a sale sends.
 func (s *fakeStore) command(op *Op) any {
+	if op.Command[0] == "PTTL" {
+		return s.timeLeft(op.Command[1])
+	}
 	held, sold := s.sums()
 	left := s.pool.capacity - held - sold
 	switch words := op.Command; words[0] {

@@ -150,7 +150,9 @@ func (s *sale) run(ctx context.Context) error {
 	var auditing sync.WaitGroup
 	for _, w := range s.workers {
 		auditing.Go(func() {
-			w.runAudit(auditCtx)
+			if w.runAudit(auditCtx); !c.WithoutTimers {
+				w.readTimers(auditCtx)
+			}
 			w.recountClaims(auditCtx)
 		})
 	}

@@ -60,7 +60,7 @@ type Op struct {
 	Found []client.Item
 
 	// Command, unless it is empty, is sent in place of all that. It is Done with any Reply that is no error, which is
-	// in the form that client.Do gives. Only a sale with a pool has such operations.
+	// in the form that client.Do gives. Only pools and the audit of timers need such operations.
 	Command []string
 	Reply   any
 

@@ -300,6 +300,8 @@ func (w *worker) finish(a *answer) {
 	case why.order != nil:
 		w.finishOrder(op, &e)
 		w.lastErr = cmp.Or(err, w.lastErr)
+	case why.purpose == timing:
+		w.finishTiming(op, &e, err)
 	case why.purpose == asking:
 		w.lastErr = err
 	case why.purpose == probing || why.purpose == recounting:

@@ -1,4 +1,4 @@
-# R34: `tutti bench` passed wrong answers (partly open)
+# R34: `tutti bench` passed wrong answers
 
 **How it showed.** An independent test put a lying proxy before a node. The bench passed when no hold ever ended, and `bench rush` when holds and releases that applied were answered as refused.
 
@@ -11,4 +11,10 @@ A rush now needs a possible holder for every refusal. It excuses a fan's own val
 
 **Tests.** `onsale.TestAHoldMayEndLateOnlyByAnOutage` and `rush.TestAFalseRefusalIsFound`.
 
-**What remains.** The audit reads no timers, so it misses a sold seat that has kept a timer which ends after the run. The cost to the generator was not measured.
+**Timers that end after the run.** A sold seat that had kept its timer still passed. The audit now sends `PTTL` for every seat that it finds taken. A sold one must have no timer. A held one must last until its earliest end,
+and for no more than a whole hold and 3 s. Another copy of the generator, or a late write, can change the seat between the two reads. So a timer counts as wrong only if a third read finds the same version.
+A script could read both at once, but the bench should not need Lua. A timer that cannot be read fails the run. A rush likewise reads the timer of every seat that is kept.
+The tests are `onsale.TestAWrongTimerIsFoundThoughItEndsAfterTheRun`, whose three faulty stores all passed before, and `rush.TestTheAuditFindsAWrongTimer`.
+
+**Cost, and what remains.** There is one more request for each seat that is taken, after the timed part. The comparison with other systems in `bench/` leaves timers out, since not all of them have `PTTL`.
+The timers of a pool's claims are not read, but its sum of sold claims shows one that has kept its timer.

@@ -158,6 +158,9 @@ func Run(ctx context.Context, tutti *client.Client, c Config) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the audit could not read the block: %w", err)
 	}
+	if err := r.readTimers(ctx, visits); err != nil {
+		return nil, fmt.Errorf("the audit could not read the timers: %w", err)
+	}
 	return r.report(visits, final), nil
 }
 

@@ -80,3 +80,21 @@ func TestRushThroughFreezes(t *testing.T) {
 	devtest.Must(t, <-ended)
 	devtest.Must(t, <-ended)
 }
+
+func TestTheAuditFindsAWrongTimer(t *testing.T) {
+	cluster, ctx := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}), devtest.Context(t)
+	tutti, err := client.Dial(ctx, client.Options{Addrs: cluster.Addrs()})
+	devtest.Must(t, err)
+	defer tutti.Close()
+	r := &rush{client: tutti, block: seating.Block{Name: "{b}", Rows: 1, RowSeats: 1}, began: time.Now()}
+	for timer, right := range map[string]bool{"EX 3600": true, "EX 60": false, "EX 7200": false, "": false} {
+		visits := []visit{{hold: seating.Hold{Row: 1, First: 1, Count: 1}}}
+		devtest.Must(t, insist(ctx, func() error {
+			_, err := tutti.Do(ctx, append([]string{"SET", r.block.Seats(visits[0].hold)[0], "hold"}, strings.Fields(timer)...)...)
+			return err
+		}))
+		if err := r.readTimers(ctx, visits); err != nil || (visits[0].wrong == "") != right {
+			t.Errorf("with %q, got %v and %q", timer, err, visits[0].wrong)
+		}
+	}
+}

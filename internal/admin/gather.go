@@ -184,7 +184,7 @@ func (s *Server) survey(ctx context.Context, running quorum.List) *assessment {
 func (s *Server) assess(reports map[quorum.NodeID]*report) *assessment {
 	state, confirmed := s.metadata()
 	a := assess(state, reports)
-	if !confirmed {
+	if !meta.MayShowViews(state, confirmed) {
 		a.withholdViews()
 	}
 	return a
@@ -193,7 +193,7 @@ func (s *Server) assess(reports map[quorum.NodeID]*report) *assessment {
 // reassess returns a itself, unless this node's metadata has changed since a was made.
 func (s *Server) reassess(a *assessment) *assessment {
 	state, confirmed := s.metadata()
-	if state == a.state && confirmed == a.Confirmed {
+	if state == a.state && meta.MayShowViews(state, confirmed) == a.Confirmed {
 		return a
 	}
 	return s.assess(a.reports)

@@ -29,9 +29,8 @@ type View struct {
 	Epoch  uint64   `json:"epoch"`
 }
 
-// metadata returns the node's metadata, and whether its views may be shown. Until the root has
-// confirmed them they may come from an old disk, and so be older than views that this node
-// showed before it restarted. Whatever shows a view or a revision must get it from here.
+// metadata returns the node's metadata, and whether the root has confirmed it. Whatever shows a revision must get
+// it from here, and whatever shows a view must also ask meta.MayShowViews.
 func (s *Server) metadata() (state *meta.State, confirmed bool) {
 	n := s.node.Load()
 	// In this order: metadata read before the confirmation could still be the old disk's.
@@ -41,7 +40,7 @@ func (s *Server) metadata() (state *meta.State, confirmed bool) {
 
 func (s *Server) views(*http.Request) (Views, error) {
 	state, confirmed := s.metadata()
-	if !confirmed {
+	if !meta.MayShowViews(state, confirmed) {
 		return Views{}, errUnconfirmed
 	}
 	views := Views{Revision: state.Revision}

@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
@@ -119,4 +121,46 @@ func TestTheConsoleIsNeverBehindTheViews(t *testing.T) {
 		}
 	}
 	must(t, <-drained)
+}
+
+// The new root starts from one survivor's records, which may be older than those that another has shown.
+func TestNothingShowsTheViewsOfARecoveryThatIsHalfDone(t *testing.T) {
+	t.Parallel()
+	ctx := devtest.Context(t)
+	c := devtest.Start(t, devcluster.Config{Nodes: 3, Ensembles: 2})
+	must(t, c.WaitHealthy(ctx))
+	n := c.Node("n2")
+	devcluster.Kill(c.Nodes()...)
+	must(t, errors.Join(c.Node("n0").Wipe(), c.Node("n1").Wipe(), devcluster.StartAll(ctx, c.Nodes()...)))
+	operator, err := admin.NewClient([]string{n.Addr}, auth.Client{})
+	must(t, err)
+	defer operator.Close()
+	eventually(t, func() error {
+		status, err := c.Exec(ctx, "status", "--addr", n.Addr)
+		if said := fmt.Sprint(status, err); !strings.Contains(said, "the disks of n0, n1 are lost") {
+			return errors.New(said)
+		}
+		return nil
+	})
+	must(t, operator.RefoundRoot(ctx, false))
+	eventually(t, func() error {
+		if code, body, _ := n.Get(ctx, "/readyz"); code == 0 || strings.Contains(string(body), "not yet confirmed") {
+			return errors.New("the new root has not confirmed the survivor's metadata")
+		}
+		return nil
+	})
+	all := outputs(t, c, n)
+	for _, request := range []string{"/v1/views", "/v1/overview", "/v1/ensemble?id=0", "status --details", "status --details --json"} {
+		if found := regexp.MustCompile(`"version": ?\d|"lists"|n\d,n\d`).FindString(all[request]); found != "" {
+			t.Errorf("%s shows %q before the census", request, found)
+		}
+	}
+	_, err = c.Exec(ctx, "recover", "--accept-data-loss", "--yes", "--addr", n.Addr)
+	must(t, err)
+	eventually(t, func() error {
+		if _, views, err := n.Get(ctx, "/v1/views"); !showsView.Match(views) {
+			return fmt.Errorf("after the recovery, the views are %s, %v", views, err)
+		}
+		return nil
+	})
 }

@@ -6,6 +6,8 @@ var viewBugs = []mutant{
 		[]edit{{"protocol/quorum", "majority(r.old, proven) && majority(r.new, proven)", "majority(r.old, proven) && (r.old != 0 || majority(r.new, proven))"}}},
 	{"joint-counts-new-only", "a write in a joint view needs only the new list",
 		[]edit{{"protocol/quorum", "majority(r.old, proven) && majority(r.new, proven)", "(r.new != 0 || majority(r.old, proven)) && majority(r.new, proven)"}}},
+	{"views-shown-before-the-census", "a survivor shows the older views of the one that has founded the root again",
+		[]edit{{"protocol/meta", "return confirmed && !s.AwaitsCensus()", "return confirmed"}}},
 	{"old-view-acks", "acknowledgements from under an earlier view still count (F3)",
 		[]edit{{"protocol/ensemble", "if m.Round < l.viewRound", "if false"}}},
 	{"commit-by-the-view-before", "a leader adopts the view in an acknowledgement, and then commits by the old lists",

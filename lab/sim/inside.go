@@ -89,12 +89,18 @@ func (w *world) checkMark(n *node, l *ledger) {
 
 func (w *world) checkLease(holder *node, l *ledger) {
 	for _, n := range w.nodes {
-		// Peers that were given up, and run nevertheless, may serve their own generation until they hear of that.
-		if n != holder && n.serves(l.id) && n.peer(l.id).View.Generation == holder.peer(l.id).View.Generation {
+		if n != holder && n.serves(l.id) && !w.isLeftBehind(n, holder, l) && !w.isLeftBehind(holder, n, l) {
 			w.fail("two leases overlap: %v and %v both serve ensemble %d", holder, n, l.id)
 		}
 	}
 	w.checkSupporters(holder, l)
+}
+
+// isLeftBehind reports whether a node was given up, and has an older generation of an ensemble than another.
+// If it runs nevertheless, it may serve its own generation until it hears of that. No survivor may.
+func (w *world) isLeftBehind(n, other *node, l *ledger) bool {
+	givenUp := n.lost || w.removed(n) || w.latest.Excludes(n.id)
+	return givenUp && n.peer(l.id).View.Generation < other.peer(l.id).View.Generation
 }
 
 // checkAdoptions runs within a step, at each save. A peer saves a view as it adopts it, so what it has
@@ -289,7 +295,10 @@ func (w *world) checkMeta(n *node) {
 		if core.Seed(&shown, meta.Delta{To: state.Revision, Records: news}); !n.disk.has(shown) {
 			w.fail("not durable: %v shows revision %d of the metadata before its sync", n, state.Revision)
 		}
-		w.checkViews(n, before, state)
+		// A new root begins with one survivor's records. No node shows those.
+		if state.Era() == before.Era() || !state.AwaitsCensus() {
+			w.checkViews(n, before, state)
+		}
 		for _, rec := range news {
 			w.noteRecord(n, rec)
 		}
@@ -301,7 +310,7 @@ func (w *world) checkMeta(n *node) {
 			n.gone = true
 		}
 	}
-	if n.core.Confirmed() && n.shown != state {
+	if meta.MayShowViews(state, n.core.Confirmed()) && n.shown != state {
 		w.checkViews(n, n.shown, state)
 		n.shown = state
 	}
@@ -310,7 +319,7 @@ func (w *world) checkMeta(n *node) {
 func (w *world) checkViews(n *node, before, now *meta.State) {
 	for old := range before.Ensembles() {
 		rec := now.Ensemble(old.ID)
-		if (rec == nil || rec.View.Version < old.View.Version) && now.Ensemble(quorum.Root).View.Generation == before.Ensemble(quorum.Root).View.Generation {
+		if rec == nil || rec.View.Version < old.View.Version {
 			w.fail("view goes backwards: %v showed version %d of ensemble %d, and now shows %+v", n, old.View.Version, old.ID, rec)
 		}
 	}

@@ -23,6 +23,9 @@ func (w *world) giveUpLostData(meanwhile func()) []quorum.EnsembleID {
 	s := &salvage{w: w}
 	for start := w.now; ; w.pass(w.lease) {
 		if meanwhile(); s.attempt() {
+			for _, l := range w.ledgers {
+				l.forgiven = false // That includes the ensembles which have kept their generation, and so all their writes.
+			}
 			return s.listed
 		}
 		w.require(w.now-start < 4*w.patience(), "no recovery: the lost data cannot be given up")

@@ -132,8 +132,8 @@ func (o Operator) printSummary(s *admin.Status) {
 		o.say("  root       led by %s, revision %d", cmp.Or(s.RootLeader, "nobody"), s.Revision)
 	} else {
 		o.say("  root       led by %s", cmp.Or(s.RootLeader, "nobody"))
-		o.say("  views      not shown: the node that answered has restarted, and the root has not confirmed that its")
-		o.say("             disk is current. Its idea of which nodes hold which peers may be out of date.")
+		o.say("  views      not shown: the root has not confirmed the metadata of the node that answered, since a restart")
+		o.say("             or the start of a recovery. Its idea of which nodes hold which peers may be out of date.")
 	}
 	if s.Outdated != "" {
 		o.say("  metadata   %s", s.Outdated)

@@ -16,6 +16,8 @@ var repairBugs = []mutant{
 		[]edit{{"protocol/kv", "t.directory.share(), t.directory.pages()", "slices.Clone(t.directory.pages()), t.directory.pages()"}}},
 	{"no-writes-during-repair", "a peer that is being repaired is sent no writes, and never catches up",
 		[]edit{{"protocol/ensemble", "wantsWrites := f.streaming || f.pulling", "wantsWrites := f.streaming"}}},
+	{"repair-by-versions-for-ever", "a repair never goes on to digests, though its peer has other writes under the same versions",
+		[]edit{{"protocol/repair", "if passIsOver || keys <= r.limits.Keys/4 {", "if keys <= r.limits.Keys/4 {"}}},
 	{"repair-in-one-step", "a source sends whatever is asked for in one message",
 		[]edit{{"protocol/repair", "if overflows && !isFirstCopy", "if overflows && !isFirstCopy && false"}}},
 	{"repair-outruns-disk", "a repair asks for more without ever waiting for the disk",

@@ -281,6 +281,7 @@ func TestTheTimeIsKeptWithoutTheRoot(t *testing.T) {
 		s.root().crash()
 		s.pass(20 * time.Minute)
 		s.require(other.knowsTime(), "the time is given up")
+		s.requireLate(s.timeHold(time.Minute, func() {}), 0, 30*ms)
 	})
 }
 

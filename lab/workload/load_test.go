@@ -38,7 +38,7 @@ func TestABackupUnderLoadHasWholeBasketsAndTrueSums(t *testing.T) {
 	defer load.Stop()
 	devtest.Must(t, awaitSuccesses(ctx, load, 200, "CAS.DO"))
 	devtest.Must(t, awaitSuccesses(ctx, load, 100, "ONCE"))
-	devtest.Must(t, awaitSuccesses(ctx, load, 5, "POOL.TAKE"))
+	devtest.Must(t, awaitSuccesses(ctx, load, 20, "POOL.TAKE"))
 
 	dir, from := filepath.Join(t.TempDir(), "backup"), load.Now()
 	_, err = cluster.Admin(ctx, "backup", dir)

@@ -129,8 +129,8 @@ func TestEarlierClaimsAreThereThroughoutASale(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newFakeStore(flawless)
 		c := smallSale(store)
-		store.quiet, c.Standing, c.Claims, c.Writes = true, 1, 300, 0
-		if r := run(t, c); r.Err() != nil || r.Audit.Pool.Held != 300 || r.Summary.Holds.Count != 0 {
+		store.quiet, c.Standing, c.Claims, c.Writes = true, 1, 3000, 0
+		if r := run(t, c); r.Err() != nil || r.Audit.Pool.Held != 3000 || r.Summary.Holds.Count != 0 {
 			t.Errorf("got %v, %+v and %+v", r.Err(), r.Audit.Pool, r.Summary)
 		}
 	})

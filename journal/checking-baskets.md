@@ -43,6 +43,6 @@ No wrong answer. In about one simulation in 2,000, marks stayed for as long as t
 
 ## What they cannot see
 
-The graph does not order a write that nobody read and whose version is unknown, and it leaves the counts of `DEL` and `EXISTS` to the mixers. In the simulator a timer may end late by any amount, if it ends in the calm at the end.
+The graph does not order a write that nobody read and whose version is unknown, and it leaves the counts of `DEL` and `EXISTS` to the mixers. The simulator at first let a timer end late by any amount, [and no longer does](l74-late-holds-passed.md).
 Random runs caught neither a coordinator that waits while holding later slots, since the cluster's settling breaks that deadlock, nor an attempt that commits after its abort has lapsed. Tests in `internal/redis/command` catch both.
 After `--accept-data-loss` nothing is checked of baskets.

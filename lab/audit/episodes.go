@@ -441,7 +441,7 @@ func (x *X) clientPorts() string {
 }
 func clientFault(rule string) func(*X) {
 	return func(x *X) {
-		defer begin("outage", "").end()
+		defer begin("outage", "clients").end() // No timer may stand still for it.
 		s := begin("clientnet", "")
 		drop(fmt.Sprintf(rule, x.clientPorts()))
 		x.in(600, 1500)

@@ -22,7 +22,7 @@ const (
 func latestEnd(call, end, duration int64) int64 {
 	running := end + duration + duration/2500 + grace
 	for latest := running; ; {
-		later := running + overlap("outage", "", call, latest)
+		later := running + overlap("outage", "nodes", call, latest)
 		if later == latest {
 			return latest
 		}
@@ -166,7 +166,7 @@ func run(s state, o timed) (state, bool) {
 		case "snap":
 			for j, i := range m.K {
 				k := s.k[i]
-				if ended := r.Vals[j] == 0 && k.lo != 0 && k.lo <= o.To+250*ms; !ended && (r.Vals[j] != k.val || k.lo != 0 && k.hi < o.From) {
+				if ended := r.Vals[j] == 0 && k.lo != 0 && k.lo <= o.To; !ended && (r.Vals[j] != k.val || k.lo != 0 && k.hi < o.From) {
 					return s, false
 				}
 			}
@@ -448,6 +448,7 @@ func selftest() {
 		{"P7", []*Op{w, cas(5, 6, OK, 8, 1, 0, 1)}},
 		{"P4 P48", []*Op{w, w2, exec}},
 		{"B2 P25", []*Op{w, w2, op(3, 20, OK, Micro{Op: "wait", K: two, Ver: []int64{1, 1}, PX: 10}, Res{})}},
+		{"P79", []*Op{hold, {Call: 5 * ms, Ret: 9 * ms, From: 5 * ms, To: 90 * ms, M: []Micro{{Op: "snap", K: two}}, R: []Res{{Vals: []int64{0, 0}}}}}},
 		{"P79", []*Op{w, op(5, 9, OK, Micro{Op: "snap", K: two}, Res{Vals: []int64{0, 0}})}},
 	} {
 		got := ""

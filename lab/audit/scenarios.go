@@ -78,7 +78,7 @@ var scenarios = []scenario{
 	{name: "upkeep", stories: "stalledlogs closedlogs renewal twobackups pausedjoiner drainedoff replaceidle"},
 	{name: "brinks", stories: "confirms overwrites doomed mtureboots"},
 	{name: "appetites", stories: "queuedscripts snapshots subscriptions lateuploads"},
-	{name: "edges", stories: "savedreplies fullbaskets lapsed timeless gatewayhangups movedwatch shortlists"},
+	{name: "edges", stories: "savedreplies fullbaskets lapsed punctual timeless gatewayhangups movedwatch shortlists"},
 	{name: "names", stories: "namedjoin reloads nodns"},
 	{name: "tools", stories: "fromrelease culprits killedclient"},
 	{name: "elections", nodes: 5, ens: 64, hooks: true, ease: 3,

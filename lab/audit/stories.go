@@ -96,6 +96,7 @@ var stories = map[string]func(*story){
 	"reloads":         reloads,
 	"nodns":           noDNS,
 	"lapsed":          lapsed,
+	"punctual":        punctual,
 	"timeless":        timeless,
 	"gatewayhangups":  hangUpsAtAGateway,
 	"movedwatch":      movedWatch,

@@ -47,7 +47,7 @@ func judgeHistories(lastRead int64) {
 				broken(ids, "%s: %s", why, dump(g, "illegal"))
 			}
 		default:
-			if gaveUp && check(g.ops, rules{ownTimeouts: true}, 5*time.Second) == porcupine.Illegal {
+			if gaveUp && check(g.ops, rules{ownTimeouts: true}, 5*time.Second) != porcupine.Ok {
 				late.Add(1)
 			}
 		}
@@ -83,7 +83,7 @@ func judgeHistories(lastRead int64) {
 		broken("B2", "%d more histories are illegal", n-25)
 	}
 	if n := late.Load(); n > 0 {
-		excepted("B3", "in %d groups a write applied after a plain client had given up on it, and after a read had not seen it", n)
+		excepted("B3", "in %d groups a write may have applied after a plain client had given up on it, and after a read had not seen it", n)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
+	"github.com/brightgate/tutti/lab/history"
 )
 
 // This file has the timers that clients set, and holds the elapsed clocks against true time.
@@ -32,7 +33,16 @@ type timekeeping struct {
 	epoch      quorum.Epoch
 	lag, stood time.Duration
 	// lost is all the time that changes of leader, and their suspends, have cost the clock.
-	lost time.Duration
+	lost   time.Duration
+	losses []loss
+	// boots has each node's as of the start of epoch.
+	boots map[quorum.NodeID]quorum.Boot
+	// marked has the times in which some key had a mark, and so could not end. The last may be open.
+	marked []history.Outage
+	// servedAt is when that leader last served, in generation. Timed is set if it then had durations.
+	servedAt   time.Duration
+	generation uint32
+	timed      bool
 }
 
 // clockCopy is what a peer's clock was last checked with.
@@ -90,11 +100,20 @@ func (w *world) checkElapsed(n *node, l *ledger) {
 // noteLag follows the clock of a leader that serves.
 func (w *world) noteLag(leader *node, l *ledger) {
 	epoch, lag := leader.peer(l.id).Mark.Epoch, w.now-leader.elapsed(l.id)
+	lost := leader.clock.stood() - l.stood
 	if epoch != l.epoch {
-		l.lost += max(lag-l.lag, 0)
-	} else {
-		l.lost += leader.clock.stood() - l.stood
+		lost = max(lag-l.lag, 0)
+		w.checkLoss(leader, l, lost)
+		l.boots = map[quorum.NodeID]quorum.Boot{}
+		for _, n := range w.nodes {
+			l.boots[n.id] = n.bootID
+		}
 	}
+	l.noteMarks(w.now, leader.peer(l.id))
+	if lost != 0 {
+		l.lost, l.losses = l.lost+lost, append(l.losses, loss{w.now, lost})
+	}
+	l.servedAt, l.generation, l.timed = w.now, leader.peer(l.id).View.Generation, leader.peer(l.id).Keys.HasDurations()
 	l.epoch, l.lag, l.stood = epoch, lag, leader.clock.stood()
 }
 

@@ -269,8 +269,7 @@ func (m *market) audit() {
 	}
 	reads := workload.LastReads(m.ops)
 	sums := workload.CheckSums(m.ops, m.insist(reads[0]...), m.insist(reads[1]...))
-	// Timers stand still while their ensembles are out. That they do end is for CheckSums.
-	err := errors.Join(sums, history.Check(m.ops, history.Options{Wide: m.Has, Late: history.Never}).Err())
+	err := errors.Join(sums, history.Check(m.ops, m.rules()).Err())
 	w.require(err == nil, "%v", err)
 	w.settle()
 }

@@ -15,7 +15,7 @@ func runMarket(n uint64, trace io.Writer) Result {
 }
 
 func TestMarkets(t *testing.T) {
-	wanted := []string{"subscriber sees the market", "writes withheld", "backup with a committed mark", "backup with an undecided mark",
+	wanted := []string{"hold of the market read after its time", "subscriber sees the market", "writes withheld", "backup with a committed mark", "backup with an undecided mark",
 		"ONCE timed out", "POOL.TAKE refused", "CAS.DO done", "CAS.DO across slots done", "CAS.DO across slots refused", "CAS.DO across slots timed out",
 		"MGET across slots done", "MSETNX across slots refused", "DEL across slots done"}
 	for _, what := range []mishap{dies, freezes, isLeft, sendsLate} {

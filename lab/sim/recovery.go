@@ -19,6 +19,7 @@ func (w *world) recoverAndAudit() {
 	w.market.dismiss()
 	w.settle()
 	w.market.audit()
+	w.market.checkLateness()
 	for _, l := range w.ledgers[1:] {
 		w.checkHistory(l, w.readBack(l.id))
 	}

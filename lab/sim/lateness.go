@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/lab/history"
+)
+
+// This file checks that holds end no later than docs/guarantees.md says.
+
+// A loss is time by which an ensemble's elapsed clock was found to have fallen behind.
+type loss struct{ at, amount time.Duration }
+
+// lostBetween returns how much the clock was found to have lost in a stretch of time.
+func (t *timekeeping) lostBetween(from, to time.Duration) (sum time.Duration) {
+	for _, l := range t.losses {
+		if from <= l.at && l.at <= to {
+			sum += l.amount
+		}
+	}
+	return sum
+}
+
+// checkLoss checks what a change of leader has cost the clock. Every other check excuses that much, however much it is.
+func (w *world) checkLoss(leader *node, l *ledger, lost time.Duration) {
+	if !l.timed || !leader.peer(l.id).Keys.HasDurations() || leader.peer(l.id).View.Generation != l.generation {
+		return
+	}
+	allowed := w.now - l.servedAt + w.lease
+	if l.boots[leader.id] != leader.bootID {
+		allowed += time.Second // An idle node saves its odometer no more often.
+	}
+	w.require(lost <= allowed, "late expiry: the election of %v costs the timers of ensemble %d %v, and may cost %v", leader, l.id, lost, allowed)
+}
+
+// noteMarks follows a leader that serves. A mark counts until its removal has been committed.
+func (t *timekeeping) noteMarks(now time.Duration, leader *ensemble.Peer) {
+	last := len(t.marked) - 1
+	switch open := last >= 0 && t.marked[last].To == history.Never; {
+	case !open && leader.Keys.HasParts():
+		t.marked = append(t.marked, history.Outage{From: now, To: history.Never})
+	case open && !leader.Keys.HasParts() && leader.Committed() == leader.Mark:
+		t.marked[last].To = now
+	}
+}
+
+// rules says how long a pool may count a claim whose time is up: for as long as a clock has lost, or keys were marked.
+func (m *market) rules() history.Options {
+	o := history.Options{Wide: m.Has}
+	for _, l := range m.w.ledgers[1:] {
+		o.Late = max(o.Late, longest(0)+l.lost)
+		for _, marked := range l.marked {
+			o.Outages = append(o.Outages, history.Outage{From: marked.From, To: min(marked.To, m.w.now)})
+		}
+	}
+	return o
+}
+
+// checkLateness checks that no request has found a hold or a claim whose time was up.
+func (m *market) checkLateness() {
+	if m == nil {
+		return
+	}
+	type use struct {
+		*history.Op
+		*history.Access
+	}
+	var all []use
+	byKey := map[string][]use{}
+	for _, op := range m.ops {
+		for i := range op.Keys {
+			u := use{op, &op.Keys[i]}
+			all, byKey[u.Key] = append(all, u), append(byKey[u.Key], u)
+		}
+	}
+	for _, hold := range all {
+		if hold.TTL == 0 || hold.Outcome != history.Done || hold.Then != history.Set && hold.Then != history.Claim {
+			continue
+		}
+		l := m.w.ledger(m.w.ensembleOf([]byte(hold.Key)))
+		for _, read := range byKey[hold.Key] {
+			due := hold.End + longest(hold.TTL) + l.lostBetween(hold.Start, read.End)
+			// A request may change the timer, or mark the key, which then lasts until the decision.
+			prolongs := func(u use) bool {
+				return u.Op != hold.Op && (u.Start <= due && (u.Spans || u.Then != history.Nothing) || u.Then != history.Nothing && u.Value == hold.Value)
+			}
+			// A request that names itself may have been given its saved reply.
+			if read.Start <= due || !read.Answered() || read.Saw.Shows == 0 || read.Request != "" || slices.ContainsFunc(byKey[hold.Key], prolongs) {
+				continue
+			}
+			m.w.reach("hold of the market read after its time")
+			m.w.require(!read.Saw.Present || read.Saw.Value != hold.Value, "late expiry: %v, and %v after its time %v", hold.Op, read.Start-due, read.Op)
+		}
+	}
+}

@@ -60,7 +60,7 @@ func single(config func(*trial) onsale.Config) func(context.Context, *trial) err
 func (t *trial) open(rate int, length time.Duration) onsale.Config {
 	c := onsale.Defaults()
 	c.Reads, c.Writes, c.Duration = rate-rate/26, rate/26, cmp.Or(t.duration, length)
-	c.Connect, c.WithoutTimers = t.cluster.connect(0), true // Not every system that is compared has PTTL.
+	c.Connect = t.cluster.connect(0)
 	return c
 }
 

@@ -16,5 +16,5 @@ and for no more than a whole hold and 3 s. Another copy of the generator, or a l
 A script could read both at once, but the bench should not need Lua. A timer that cannot be read fails the run. A rush likewise reads the timer of every seat that is kept.
 The tests are `onsale.TestAWrongTimerIsFoundThoughItEndsAfterTheRun`, whose three faulty stores all passed before, and `rush.TestTheAuditFindsAWrongTimer`.
 
-**Cost, and what remains.** There is one more request for each seat that is taken, after the timed part. The comparison with other systems in `bench/` leaves timers out, since not all of them have `PTTL`.
+**Cost, and what remains.** There is one more request for each seat that is taken, after the timed part. The comparison in `bench/` reads timers only through the Go client, since not every system has `PTTL`.
 The timers of a pool's claims are not read, but its sum of sold claims shows one that has kept its timer.

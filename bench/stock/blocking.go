@@ -59,6 +59,8 @@ func (s *blockingStore) work(j job) {
 	}
 }
 
+func (*blockingStore) HidesTimers() {}
+
 func (s *blockingStore) Close() error {
 	close(s.jobs)
 	s.release()

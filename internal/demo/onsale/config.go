@@ -65,8 +65,6 @@ type Config struct {
 	Observe func(ended time.Time, waited time.Duration, answered bool) `json:"-"`
 	// AuditWithin is how long the store has for the final reading of every seat.
 	AuditWithin time.Duration `json:"-"`
-	// WithoutTimers leaves the timers out of that reading, for a store that has no PTTL.
-	WithoutTimers bool `json:"-"`
 	// Progress, if set, is told once a second about the requests that ended in that second.
 	Progress func(elapsed time.Duration, last Summary) `json:"-"`
 }

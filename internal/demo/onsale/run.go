@@ -150,7 +150,8 @@ func (s *sale) run(ctx context.Context) error {
 	var auditing sync.WaitGroup
 	for _, w := range s.workers {
 		auditing.Go(func() {
-			if w.runAudit(auditCtx); !c.WithoutTimers {
+			w.runAudit(auditCtx)
+			if _, opaque := w.store.(TimersHidden); !opaque {
 				w.readTimers(auditCtx)
 			}
 			w.recountClaims(auditCtx)

@@ -16,6 +16,9 @@ type Store interface {
 	Close() error
 }
 
+// TimersHidden marks a Store that cannot be sent PTTL, such as another system. The audit leaves its timers out.
+type TimersHidden interface{ HidesTimers() }
+
 // Kind is a kind of operation. Each is atomic over its keys.
 type Kind uint8
 

@@ -48,18 +48,30 @@ func TestASilentCellHoldsHealingBack(t *testing.T) {
 	})
 }
 
-func TestKnownA18ASilentCellIsNotRecordedAsDown(t *testing.T) {
+func (s *story) recordedDown() []*node {
+	return s.nodesWhere(func(n *node) bool { return s.latest.Node(n.id).Down })
+}
+
+func TestASilentCellIsRecordedAsDown(t *testing.T) {
 	t.Parallel()
-	var failure error
 	inCellApart(t, func(s *story, cell []*node) {
 		for _, n := range cell {
 			n.crash()
 		}
-		if !s.within(10*time.Second, func() bool { return s.latest.Node(cell[0].id).Down }) {
-			failure = errors.New("the root takes a dead cell for alive")
+		s.require(s.within(s.leases(10), func() bool { return slices.Equal(s.recordedDown(), cell) }), "the root takes a dead cell for alive")
+		for _, n := range cell {
+			n.boot()
 		}
+		s.await("the cell is recorded as up", func() bool { return len(s.recordedDown()) == 0 })
 	})
-	knownbug.Expect(t, "A18", failure)
+}
+
+func TestACellThatOnlyTheRootsLeaderCannotHearIsNotDown(t *testing.T) {
+	t.Parallel()
+	inCellApart(t, func(s *story, cell []*node) {
+		s.drop(between(s.leader(quorum.Root), cell...))
+		s.never(60, "a node that the root's other members hear is recorded as down", func() bool { return len(s.recordedDown()) > 0 })
+	})
 }
 
 // The rest of its zone is near, but in other cells, so its neighbours have nothing to compare it with.

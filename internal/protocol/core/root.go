@@ -42,6 +42,7 @@ type term struct {
 	// sealedUnder is the last view of the root in which its founders were all seen to be sealed.
 	sealedUnder quorum.Version
 	inquiry
+	patrol patrol
 }
 
 type booted struct {
@@ -142,6 +143,7 @@ func (c *Core) decide(h *hosted) {
 			t.Submit(root.NoteSealed(v.Version, unsealed), func(error) {})
 		}
 	}
+	t.patrol.tick(c)
 	if now >= max(t.Due(), t.decideAt) {
 		records := t.Decide(now, state, c.rootHears)
 		if len(records) > 0 {

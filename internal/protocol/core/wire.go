@@ -33,8 +33,10 @@ const (
 	tagWrite
 	tagAck
 	tagReceipt
-	tagUrgent // other messages, with their length, among heartbeats
-	tagSettle // a participant.Message
+	tagUrgent  // other messages, with their length, among heartbeats
+	tagSettle  // a participant.Message
+	tagHail    // from the root's leader, since compat.Second
+	tagPresent // the answer to that
 )
 
 // Receive handles a payload from another node, and returns the rest of it. It stops at the first message that
@@ -131,6 +133,12 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 		case tagSettle:
 			if m := participant.ReadMessage(&r); r.Err() == nil {
 				settler{c}.receive(m)
+			}
+		case tagHail:
+			answerHail(c, from)
+		case tagPresent:
+			if c.term != nil {
+				c.term.patrol.Answered(from)
 			}
 		case tagCheckRoot:
 			c.onCheckRoot()

@@ -21,7 +21,7 @@ func (c *rollCall) repeat(now mono.Time, s *meta.State, h *health) (complete boo
 	if len(s.Nodes()) < smallestOutage {
 		return true // No answer could hold healing back.
 	}
-	called := spokesmen(s)
+	called := spokesmen(s, neighbourhoods(s))
 	for _, id := range called {
 		h.suspect(now, id)
 	}
@@ -30,15 +30,20 @@ func (c *rollCall) repeat(now mono.Time, s *meta.State, h *health) (complete boo
 	return complete
 }
 
-// spokesmen returns a few nodes that, with the root's peers, have every other node that seems alive for a neighbour.
-func spokesmen(s *meta.State) (chosen quorum.List) {
-	neighbours := map[quorum.NodeID][]quorum.NodeID{} // with repeats
+// neighbourhoods returns, for each node that has a peer, itself and its neighbours, with repeats.
+func neighbourhoods(s *meta.State) map[quorum.NodeID][]quorum.NodeID {
+	neighbours := map[quorum.NodeID][]quorum.NodeID{}
 	for e := range s.Ensembles() {
 		members := e.View.Members()
 		for _, id := range members {
 			neighbours[id] = append(neighbours[id], members...)
 		}
 	}
+	return neighbours
+}
+
+// spokesmen returns a few nodes that, with the root's peers, have every other node that seems alive for a neighbour.
+func spokesmen(s *meta.State, neighbours map[quorum.NodeID][]quorum.NodeID) (chosen quorum.List) {
 	covered := map[quorum.NodeID]bool{}
 	coverAround := func(id quorum.NodeID) {
 		for _, other := range neighbours[id] {

@@ -29,6 +29,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/root"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 )
@@ -189,6 +190,8 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.home = c.LaneOf(quorum.Root)
 	c.gossip = gossip.New(gossip.Config{Effects: (*effects)(c), Self: cfg.Self, Rand: cfg.Rand, Mode: cfg.GossipMode}, state, image.lost)
 	c.state.Store(state)
+	c.downtimes = root.Downtimes{}
+	c.downtimes.Note(now, state)
 	c.monitor = newMonitor(c, state.Cluster.Lease)
 	c.env.SyncTime = c.monitor.syncTime
 	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime},

@@ -55,6 +55,7 @@ func (e *effects) Learned(news []meta.Record) {
 		}
 	}
 	if slices.ContainsFunc(news, isNode) {
+		c.downtimes.Note(c.env.Now, c.Meta())
 		c.updateRoster()
 	}
 	c.checkConfirmed()

@@ -90,6 +90,7 @@ func (c *Core) tickRoot() {
 	if c.term == nil && !committed.IsZero() {
 		c.cfg.Log.Info("leading the root", "epoch", committed.Epoch.Number)
 		c.term, c.repeatAt = &term{Root: root.New(now), epoch: committed.Epoch}, 0
+		c.term.Downtimes = c.downtimes
 	}
 	t := c.term
 	if t == nil {

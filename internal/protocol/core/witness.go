@@ -6,6 +6,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
 // The root's leader cannot tell a node that is down from a bad link of its own. If it took the one for the
@@ -18,6 +19,8 @@ type witness struct {
 	// As a member, it listens for some nodes, each until some time.
 	listensFor  quorum.List
 	listenUntil map[quorum.NodeID]mono.Time
+	// downtimes is kept in case it comes to lead.
+	downtimes root.Downtimes
 }
 
 // inquiry is what the leader keeps for its term.

@@ -225,7 +225,12 @@ func (r *Root) heal(s *meta.State) {
 	var overdue quorum.List
 	for _, id := range h.watching {
 		w := h.watches[id]
-		if (w.verdict == down || w.verdict == absent) && r.now.Sub(w.since) >= s.Cluster.HealAfter {
+		downFor := r.now.Sub(w.since)
+		if w.verdict == absent {
+			// No sooner, since the node may have returned while the root had no leader to record that.
+			downFor = max(downFor, r.Downtimes.of(r.now, id))
+		}
+		if (w.verdict == down || w.verdict == absent) && downFor >= s.Cluster.HealAfter {
 			overdue = append(overdue, id)
 		}
 	}

@@ -39,6 +39,9 @@ type request struct {
 
 // Root is one term of the root's leader. It is not safe for concurrent use.
 type Root struct {
+	// Downtimes is that of the leader's node. Without it, only this term's time counts towards healing.
+	Downtimes Downtimes
+
 	now, due mono.Time
 	queue    []request
 	// waiting is the commands of the decision that is being committed.

@@ -60,4 +60,16 @@ Large writes, and all writes while a member is missing, cost one more lookup for
 A node that is full or draining may lead for the length of a repair, up to 90 s at a time.
 
 An independent tester measured what the heirs' pause costs. After a fault of 30 s, with every link but the leader's mended, the member stayed behind for 67 to 82 s more, where it had taken 1 to 3 s. A lead that goes round for ever is worse, so the pause stays.
-`sim.TestKnownS3AMemberWaitsOutThePauseOfAnHeirThatFailed` shows it.
+
+## An early end to the pause
+
+The pause was blind because the probe was smaller than what had been lost. A peer that fails now notes the size of the last step that it served. During its pause it probes with that size and 16 KiB more, and if that passes it has one more try.
+Should it fail again, it sits the pause out, so the lead still comes to rest. No message changes.
+
+After faults of 30 s and of two minutes, the member is now proven within 15 s of the mending. After the longer one it used to take over two minutes
+(`sim.TestAnHeirThatFailedTriesAgainOnceItsLinkCarriesWhatItLost` and `sim.TestTheLeadComesToRestIfEvenLargeProbesMislead`; `mended-heir-waits` and `endless-retrials`).
+
+The cost is larger probes, which come out of the node's allowance for probes. If even those mislead, the lead moves 11 times before it rests, in place of 6. We thought of giving the second try only once a large probe had been seen to fail, which would save those.
+But a link that was mended before the first large probe would then bring the whole wait back.
+
+A fault that no probe shows, such as one that loses messages by their kind, still costs the pause (`sim.TestKnownS3AMemberWaitsOutThePauseOfAnHeirThatFailed`).

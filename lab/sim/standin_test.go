@@ -167,6 +167,9 @@ func overProbeSize(p *packet, _ *ensemble.Message) bool {
 
 var hugeWrite = bulk{count: 1, value: make([]byte, 2*ensemble.MinProbeBytes)}
 
+// hugeSeals is a loss that no probe can show.
+var hugeSeals = all(overProbeSize, anySeal)
+
 // Every follower seems able to repair the member, and none is. Each may try, but the lead must then come to rest.
 func TestTheLeadComesToRestIfNoHeirRepairsTheMemberEither(t *testing.T) {
 	t.Parallel()
@@ -187,12 +190,29 @@ func TestTheLeadComesToRestIfNoHeirRepairsTheMemberEither(t *testing.T) {
 	}
 }
 
+// Each follower has a second try, and no more.
+func TestTheLeadComesToRestIfEvenLargeProbesMislead(t *testing.T) {
+	t.Parallel()
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.rebootBehind(cast, hugeWrite, func() { s.drop(all(hugeSeals, to(cast[1]))) })
+		first, later := s.handoversIn(45*time.Second, cast[0]), s.handoversIn(45*time.Second, cast[0])
+		s.require(!cast[1].peer(0).Proven(), "the story needs a member that stays behind")
+		s.require(first <= 14 && later <= 1, "the lead moved %d times in 45 s, and %d times in the next 45 s", first, later)
+	})
+}
+
 func TestAnHeirThatFailedTriesAgainAfterAPauseOrAReboot(t *testing.T) {
 	t.Parallel()
+	failHeirsForAWhile(t, overProbeSize)
+	failHeirsForAWhile(t, hugeSeals)
+}
+
+func failHeirsForAWhile(t *testing.T, loss filter) {
+	t.Helper()
 	for _, reboot := range []bool{false, true} {
 		atDefaultLease(t, func(s *story, cast []*node) {
-			s.drop(all(overProbeSize, from(cast[0], cast[2], cast[3]), to(cast[1])))
-			lost := s.drop(all(overProbeSize, from(cast[4]), to(cast[1])))
+			s.drop(all(loss, from(cast[0], cast[2], cast[3]), to(cast[1])))
+			lost := s.drop(all(loss, from(cast[4]), to(cast[1])))
 			s.rebootBehind(cast, hugeWrite, func() { giveRoom(room.Full, cast[2:5]...) })
 			s.require(!s.writeSmall(30*time.Second, cast[1].peer(0).Proven), "the story needs a member that stays behind")
 			s.mend(lost)
@@ -207,20 +227,34 @@ func TestAnHeirThatFailedTriesAgainAfterAPauseOrAReboot(t *testing.T) {
 	}
 }
 
-// It cannot know that its link has been mended, since its probes got through before too.
-func TestKnownS3AMemberWaitsOutThePauseOfAnHeirThatFailed(t *testing.T) {
-	t.Parallel()
-	var failure error
+// mendHeirsLinks has every follower fail to repair a member, and returns an error unless that is soon proven once their links are mended.
+func mendHeirsLinks(t *testing.T, loss filter, lasts time.Duration) (failure error) {
+	t.Helper()
 	atDefaultLease(t, func(s *story, cast []*node) {
-		s.drop(all(overProbeSize, from(cast[0]), to(cast[1])))
-		lost := s.drop(all(overProbeSize, from(cast[2:5]...), to(cast[1])))
+		s.drop(all(loss, from(cast[0]), to(cast[1])))
+		lost := s.drop(all(loss, from(cast[2:5]...), to(cast[1])))
 		s.rebootBehind(cast, hugeWrite, func() {})
-		s.require(!s.writeSmall(30*time.Second, cast[1].peer(0).Proven), "the story needs a member that stays behind")
+		s.require(!s.writeSmall(lasts, cast[1].peer(0).Proven), "the story needs a member that stays behind")
 		s.mend(lost)
 		if !s.writeSmall(15*time.Second, cast[1].peer(0).Proven) {
 			failure = errors.New("the member is not proven 15 s after every follower's link was mended")
 		}
 		s.require(s.writeSmall(2*time.Minute, cast[1].peer(0).Proven), "the member is never proven")
 	})
-	knownbug.Expect(t, "S3", failure)
+	return failure
+}
+
+func TestAnHeirThatFailedTriesAgainOnceItsLinkCarriesWhatItLost(t *testing.T) {
+	t.Parallel()
+	for _, lasts := range []time.Duration{30 * time.Second, 2 * time.Minute} {
+		if err := mendHeirsLinks(t, overProbeSize, lasts); err != nil {
+			t.Errorf("after a fault of %v, %v", lasts, err)
+		}
+	}
+}
+
+// It cannot know that its link has been mended, since its probes of every size got through before too.
+func TestKnownS3AMemberWaitsOutThePauseOfAnHeirThatFailed(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "S3", mendHeirsLinks(t, hugeSeals, 45*time.Second))
 }

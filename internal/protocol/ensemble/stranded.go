@@ -26,7 +26,8 @@ import (
 // lead for as long as the repair gets on, and then hands it over like any leader that is not fit.
 //
 // A probe may pass where a repair does not. So a peer that has led, and left a member stranded, does not
-// offer itself again for a long while, or the lead would go round for ever.
+// offer itself again for a long while, or the lead would go round for ever. Meanwhile it probes with the
+// size of the step that it could not deliver. If that passes, it has one more try in that pause.
 //
 // None of this bears on safety: it only decides when a leader hands over, and when the root calls a move off.
 
@@ -171,7 +172,11 @@ func (l *leadership) strandedSince(f *follower) mono.Time {
 func (u *underView) onReach(m *Message) {
 	p := u.peer
 	if m.Epoch == p.leader && u.members.Has(m.Member) && p.env.MayStandIn {
-		p.send(m.Member, newProbe(reachRound, MinProbeBytes))
+		if last := u.failures[m.Member]; last.retrialBytes == 0 || !u.failedLately(m.Member) {
+			p.send(m.Member, newProbe(reachRound, MinProbeBytes))
+		} else if p.env.Probes.take(p.env.Now, last.retrialBytes) {
+			p.send(m.Member, newProbe(reachRound, last.retrialBytes))
+		}
 		u.passOn(m.Member, trying)
 	}
 }
@@ -204,7 +209,12 @@ func (u *underView) passOn(member quorum.NodeID, finding Finding) {
 		return
 	}
 	if (finding == probed || finding == polled) && u.failedLately(member) {
-		return
+		last := u.failures[member]
+		if finding == polled || last.retrialBytes == 0 {
+			return
+		}
+		last.retried = true
+		u.failures[member] = last
 	}
 	if finding == probed && !p.View.Old.Has(member) {
 		p.reachedUnder = p.View.Version
@@ -218,6 +228,10 @@ type failure struct {
 	up    bool
 	at    mono.Time
 	pause time.Duration
+	// retrialBytes is the size of a probe that earns a try before the pause is over, or zero if none does.
+	// retried is set once such a probe has passed.
+	retrialBytes int
+	retried      bool
 }
 
 // A peer that has failed a member offers itself again after firstPause leases. That doubles with each failure, up to longestPause.
@@ -232,14 +246,21 @@ func (l *leadership) noteFailures() {
 		if s == nil || s.spare || !p.View.Old.Has(f.id) || env.Now.Sub(l.strandedSince(f)) < env.settling() {
 			continue
 		}
-		pause := firstPause * env.Leases.Period()
+		next := failure{boot: s.boot, up: s.up, at: env.Now, pause: firstPause * env.Leases.Period()}
+		if f.servedBytes >= MinProbeBytes {
+			next.retrialBytes = f.servedBytes + MinProbeBytes // A step has more than its keys.
+		}
 		if last := p.failures[f.id]; last.boot == s.boot && last.up == s.up {
-			pause = min(max(pause, 2*last.pause), longestPause*env.Leases.Period())
+			if last.retried && p.failedLately(f.id) {
+				next.pause, next.retrialBytes, next.retried = last.pause, 0, true
+			} else {
+				next.pause = min(max(next.pause, 2*last.pause), longestPause*env.Leases.Period())
+			}
 		}
 		if p.failures == nil {
 			p.failures = map[quorum.NodeID]failure{}
 		}
-		p.failures[f.id] = failure{boot: s.boot, up: s.up, at: env.Now, pause: pause}
+		p.failures[f.id] = next
 	}
 }
 

@@ -705,3 +705,46 @@ func TestASoundLeaderStaysOnSlowAndUnevenDisks(t *testing.T) {
 		}
 	}
 }
+
+// stickLeaderInOverload keeps every node waiting for a processor, for up to longestWait at a time. It cuts the leader's data at a
+// moment when that has a lease, or has none, and requires the outcome within the limit. Clients go on writing.
+func stickLeaderInOverload(t *testing.T, longestWait time.Duration, leased bool, limit time.Duration, outcome func(cast []*node) bool) {
+	t.Helper()
+	atDefaultLease(t, func(s *story, cast []*node) {
+		overloadUntil := func(limit time.Duration, done func() bool) bool {
+			for end := s.now + limit; s.now < end && !done(); s.pass(20 * ms) {
+				for _, n := range cast {
+					if n.awake() {
+						n.starve(100*ms + s.upTo(longestWait-100*ms))
+					}
+				}
+			}
+			return done()
+		}
+		overloadUntil(2*time.Second, notYet)
+		s.require(overloadUntil(time.Minute, func() bool { return cast[0].awake() && cast[0].serves(0) == leased }), "the story needs leased to be %t", leased)
+		s.require(cast[0].peer(0).Leads() && cast[1].core.Leases().Strained(), "the story needs a leader with strained followers")
+		stuck := s.drop(all(data, from(cast[0])))
+		s.require(overloadUntil(limit, func() bool {
+			if cast[0].awake() && cast[0].serves(0) {
+				submit(cast[0], largeWrite, map[kv.Outcome]int{})
+			}
+			return outcome(cast)
+		}), "a leader that cannot commit stays for over %v", limit)
+		s.mend(stuck)
+		s.sitOutProbations()
+	})
+}
+
+func TestAStuckLeaderGivesWayToFollowersThatStayOverloaded(t *testing.T) {
+	t.Parallel()
+	stickLeaderInOverload(t, 150*ms, true, 9*time.Second, func(cast []*node) bool { return anyServes(cast[1:])() })
+}
+
+// A wait of over a lease counts as a pause. Elections hardly get on at that speed, so this times only the leader's part.
+func TestAStuckLeaderGivesWayThoughItKeepsPausing(t *testing.T) {
+	t.Parallel()
+	for _, leased := range []bool{true, false} {
+		stickLeaderInOverload(t, 400*ms, leased, 20*time.Second, func(cast []*node) bool { return !cast[0].peer(0).Leads() })
+	}
+}

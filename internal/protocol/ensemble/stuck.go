@@ -1,9 +1,11 @@
 package ensemble
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
 )
@@ -48,6 +50,8 @@ type Watchdog struct {
 	// waitingSince is when this peer, as leader, began to wait for a quorum, or zero. It outlasts
 	// a leadership, or a peer could win and fail again and again without ever being stuck.
 	waitingSince mono.Time
+	// excused is the Env.WokeUntil of the pause after which that wait began anew, or zero.
+	excused mono.Time
 	// largestWrite is the size of the largest write since this peer last waited for nothing.
 	largestWrite int
 
@@ -74,6 +78,8 @@ func (w *Watchdog) checking() *checks {
 type challenge struct {
 	leader quorum.Epoch
 	stall  Stall
+	// idleSince is when the leader first told of the stall, or last said that it had got on.
+	idleSince mono.Time
 	probe
 }
 
@@ -103,6 +109,7 @@ func (p *Peer) cutOffFromRoom() bool {
 // when a thin link trickles out writes that have long timed out, or unless it shows nothing about growth.
 func (w *Watchdog) noteProgress() {
 	l := w.peer.lead
+	w.excused = 0
 	oldest := slices.IndexFunc(l.waiters, func(request waiter) bool { return request.wrote > 0 })
 	useful := oldest < 0 || l.waiters[oldest].seq <= l.committed
 	if useful && !w.peer.cutOffFromRoom() && !w.staysBehind() {
@@ -144,9 +151,13 @@ func (w *Watchdog) tick() mono.Time {
 		w.waitingSince, w.largestWrite = 0, 0
 		return mono.Never
 	}
-	// A pause of this node says nothing about its links.
-	if w.waitingSince == 0 || env.Now < env.WokeUntil {
-		w.waitingSince = env.Now
+	// A pause of this node says nothing about its links. But while a write waits, only one is excused
+	// between two commits, or a node that keeps pausing would never be stuck.
+	if w.waitingSince == 0 || p.lead == nil || p.lead.committed == p.Mark.Seq {
+		w.waitingSince, w.excused = cmp.Or(w.waitingSince, env.Now), 0
+	}
+	if env.Now < env.WokeUntil && (w.excused == 0 || w.excused == env.WokeUntil) {
+		w.waitingSince, w.excused = env.Now, env.WokeUntil
 	}
 	if stuckAt := w.waitingSince.Add(env.Leases.Period()); env.Now < stuckAt {
 		return stuckAt
@@ -177,15 +188,22 @@ func (w *Watchdog) Challenge(from quorum.NodeID, stall Stall, bytes int) bool {
 	p := w.peer
 	env, c := p.env, &w.checking().challenge
 	following := p.leader.Node == from && p.leader != p.released && p.leader == p.Promised
-	// A node that is strained has no time to lead more, however its probe might fare.
-	if !following || p.retired() || env.Leases.Strained() {
+	if !following || p.retired() {
 		return false
 	}
 	if stall.NeedsRoom && !p.quorumBelow(room.Full) {
 		return false
 	}
 	if c.leader != p.leader || !c.stall.Is(stall) {
-		*c = challenge{leader: p.leader, stall: stall, probe: probe{without: from, asksUnproven: stall.Withdraws}}
+		*c = challenge{leader: p.leader, stall: stall, idleSince: env.Now, probe: probe{without: from, asksUnproven: stall.Withdraws}}
+	}
+	if stall.Trickles {
+		c.idleSince = env.Now
+	}
+	// A node that is strained has little time to lead more. It is better only than a leader that has long got nowhere.
+	hopeless := env.Now.Sub(c.idleSince) >= lease.StrainedPeriods*env.Leases.Period()
+	if env.Leases.Strained() && !hopeless {
+		return false
 	}
 	w.sendProbe(&c.probe, bytes)
 	if c.passedAt == 0 {

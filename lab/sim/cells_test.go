@@ -30,12 +30,19 @@ func inCellApart(t *testing.T, script func(s *story, cell []*node)) {
 // The cell is a quarter of the fleet, and falls silent while another node waits to be healed.
 func TestASilentCellHoldsHealingBack(t *testing.T) {
 	t.Parallel()
+	silenceCellBeforeHealing(t, 0)
+	silenceCellBeforeHealing(t, 2900*ms) // too late for the patrol to find it in time
+}
+
+func silenceCellBeforeHealing(t *testing.T, after time.Duration) {
+	t.Helper()
 	inCellApart(t, func(s *story, cell []*node) {
 		s.order(root.SetHealAfter(3 * time.Second))
 		other := s.anyNode(func(n *node) bool { return n != s.root() && s.latest.Ensemble(1).View.Has(n.id) })
 		healed := func() bool { return !s.latest.Ensemble(1).View.Has(other.id) }
 		other.crash()
 		s.await("the root records the crash", func() bool { return s.latest.Node(other.id).Down })
+		s.pass(after)
 		for _, n := range cell {
 			n.crash()
 		}

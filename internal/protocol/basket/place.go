@@ -2,6 +2,7 @@ package basket
 
 import (
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/slot"
@@ -41,19 +42,38 @@ func (c *Coordinator) place() {
 	switch {
 	case !slices.ContainsFunc(c.parts, func(p part) bool { return p.vote.asksForPlace() }), c.decision.Keep > 0 && !c.homeReserves:
 		c.decide(c.gather())
-	case c.decision.Keep > 0:
+	case c.decision.Keep == 0 && c.hasTimeFor(2):
+		c.placeAll()
+	case c.decision.Keep > 0 && c.hasTimeFor(3):
 		c.sendReservation(Step{command: PrepareCommand}, []byte("DEL"), c.request.Key)
 		c.steps[len(c.steps)-1].command = reserveToPlace
 	default:
-		c.placeAll()
+		c.decide(c.gather())
 	}
+}
+
+// hasTimeFor reports whether the request can spare a multiple of the time since its last prepares were sent. If not, it
+// goes unplaced, so that subscribers wait and no write fails for their sake. A key that it needs must last as long too.
+func (c *Coordinator) hasTimeFor(multiple time.Duration) bool {
+	limit := c.timeout
+	needsKey := func(i int) bool {
+		clause := &c.request.Clauses[i]
+		return clause.Verb == IfEqual || clause.Verb == Expire || clause.Verb == Persist || clause.Verb == IfVersion && clause.Number != 0
+	}
+	for i := range c.parts {
+		if p := &c.parts[i]; p.vote.Lasts > 0 && p.vote.Lasts < limit.Microseconds() && slices.ContainsFunc(p.clauses, needsKey) {
+			limit = time.Duration(p.vote.Lasts) * time.Microsecond
+		}
+	}
+	const syncsPerCommit = 2 // The prepares may have found the disks idle.
+	return c.now+multiple*syncsPerCommit*(c.now-c.askedAt) < limit
 }
 
 func (c *Coordinator) reservedToPlace(fate Fate, vote Vote) {
 	switch c.refusing.reserved = fate == Unknown || fate == Answered && !vote.Busy && vote.Applied(); {
 	case fate == Unknown:
 		c.startOver()
-	case c.refusing.reserved:
+	case c.refusing.reserved && c.hasTimeFor(1): // Two commits are over, and two are to come.
 		c.placeAll()
 	default:
 		c.decide(c.gather())

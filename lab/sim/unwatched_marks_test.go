@@ -19,14 +19,18 @@ func TestMarksOnKeysThatNobodyWatchesHoldUpNeitherWatchersNorRequests(t *testing
 
 func TestAWatcherOfAPoolGetsNoWriteWithoutAnEarlierTakeWhoseClaimItDoesNotWatch(t *testing.T) {
 	t.Parallel()
-	onStage(t, 3, 3, func(s *story, _ []*node) {
-		w := s.watchRow()
-		c, finish := s.coordinate("CAS.DO d TAKE {b}pool claim{b} 1 OF 9", stepsToDecide)
-		result, _, known := c.Outcome()
-		s.require(known && result.Applied() && s.leader(0).peer(0).Keys.HasParts(), "the story needs an answered take that is still a mark")
-		s.exchange("SET {b}1 ann")
-		s.require(w.history() == "[]", "meanwhile the watcher has had %s", w.history())
-		finish(stepsInAll)
-		s.require(w.history() == "[][1 pool]", "the watcher has had %s", w.history())
-	})
+	for placing, want := range map[placing]string{uncounted: "[][pool][1 pool][1 pool]", leftOut: "[][1 pool]"} {
+		onStage(t, 3, 3, func(s *story, _ []*node) {
+			w := s.watchRow()
+			w.history()
+			c, finish := s.coordinateWith(placing, "CAS.DO d TAKE {b}pool claim{b} 1 OF 9", upToTheDecision)
+			finish(1)
+			result, _, known := c.Outcome()
+			s.require(known && result.Applied() && s.leader(0).peer(0).Keys.HasParts(), "the story needs an answered take that is still a mark")
+			s.exchange("SET {b}1 ann")
+			s.require(w.history() == "[]", "meanwhile the watcher has had %s", w.history())
+			finish(stepsInAll)
+			s.require(w.history() == want, "the watcher has had %s", w.history())
+		})
+	}
 }

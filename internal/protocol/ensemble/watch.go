@@ -28,7 +28,7 @@ func (p *Peer) Watch(q *watch.Query) mono.Time {
 			q.Refuse() // A new leader needs a few ticks to find them.
 			return p.nextWatchedSweep()
 		}
-		l.feed.FollowParts(&p.Keys, l.expiry.horizon, unsettled)
+		l.feed.FollowParts(p.Mark.Seq, &p.Keys, l.expiry.horizon, unsettled)
 	}
 	l.admitQuery(p.env.Instant, q)
 	return p.nextWatchedSweep()

@@ -1,26 +1,27 @@
 package kv
 
 import (
-	"maps"
+	"bytes"
 	"slices"
 	"strings"
 )
 
-// A Doubt is some keys that may not really be as they are Shown, because a request across slots is undecided. They are
-// those of one part, or else one pool that may be absent. A Doubt never changes, so any goroutine may read it.
+// A Doubt is the keys that may not really be as they are Shown, because of one part of an undecided request across
+// slots. A Doubt never changes, so any goroutine may read it.
 type Doubt struct {
-	// Keys is sorted.
+	// Keys includes the pools that last only as long as their claims.
 	Keys []string
 	// Placed is set if the doubt began when its part was placed.
 	Placed bool
-	// timed has the version and the timer of each entry that the marks keep from ending.
-	timed []Entry
 }
 
 // A DoubtEvent is what one write has done to a Doubt.
 type DoubtEvent struct {
 	*Doubt
 	Kind DoubtEventKind
+	// Hindsight is for DoubtEnds, and Pool for PoolTurns.
+	*Hindsight
+	Pool *PoolTurn
 }
 
 // DoubtEventKind says what that was.
@@ -30,114 +31,152 @@ const (
 	DoubtBegins DoubtEventKind = iota
 	// DoubtCommits means that the write is the very one by which the part's request takes effect, and saves its reply.
 	DoubtCommits
-	// DoubtEnds means that the keys were as they were shown, apart from what this write does to them.
 	DoubtEnds
-	// DoubtLapses means that the keys are as shown again, but that nobody can say how they were meanwhile.
-	DoubtLapses
+	// PoolTurns belongs to no part. Its Doubt only names the pool.
+	PoolTurns
 )
+
+// Hindsight is what the marks of a doubt have hidden.
+type Hindsight struct {
+	// Applied is set if the request has taken effect.
+	Applied bool
+	Marked  []MarkedKey
+}
+
+// A MarkedKey has an Intent only if it is Written.
+type MarkedKey struct {
+	Key          string
+	Written      bool
+	Base, Intent Hidden
+}
+
+// Hidden is an entry under a mark.
+type Hidden struct {
+	Present bool
+	// EndedAt is the write at which its timer ran out, or zero.
+	EndedAt Seq
+	// Pool is set for a claim that may have been all that kept that pool.
+	Pool *string
+	// Shown is set for a placed intent with a timer, which may never be stored.
+	Shown Entry
+	// timed has only its version and its timer.
+	timed Entry
+}
 
 // Doubts follows those of one table, from write to write.
 type Doubts struct {
-	parts map[string]*Doubt // by the name of the entry
-	// pools has those whose existence may come to hang on undecided requests. The value is nil until it does.
-	pools map[string]*Doubt
-	tx    Txn
+	parts map[string]*openDoubt // by the name of the entry
+	// pools has those whose existence may come to hang on undecided requests.
+	pools map[string]*fragilePool
+	// seq is the last write, and horizon the one that it left.
+	seq     Seq
+	horizon *Horizon
+	tx      Txn
 }
 
-// DoubtsOf starts from a table, and a list of its entries that has all its parts.
-func DoubtsOf(keys *Table, horizon *Horizon, unsettled []Entry) *Doubts {
-	ds := &Doubts{parts: map[string]*Doubt{}, pools: map[string]*Doubt{}}
-	ds.Follow(unsettled, keys, horizon)
+type openDoubt struct {
+	Doubt
+	Hindsight
+	began Seq
+}
+
+// DoubtsOf starts from a table as write seq has left it, and a list of its entries that has all its parts.
+func DoubtsOf(seq Seq, keys *Table, horizon *Horizon, unsettled []Entry) *Doubts {
+	ds := &Doubts{parts: map[string]*openDoubt{}, pools: map[string]*fragilePool{}}
+	ds.Follow(seq, unsettled, keys, horizon)
 	return ds
 }
 
-// Open returns the beginnings of all the doubts that there are now.
+// Open returns the beginnings of all the doubts that there are now, and the pools that hang on them.
 func (ds *Doubts) Open() (events []DoubtEvent) {
-	for _, d := range slices.AppendSeq(slices.Collect(maps.Values(ds.parts)), maps.Values(ds.pools)) {
-		if d != nil {
-			events = append(events, DoubtEvent{d, DoubtBegins})
+	for _, d := range ds.parts {
+		events = append(events, DoubtEvent{Doubt: &d.Doubt, Kind: DoubtBegins})
+	}
+	for _, p := range ds.pools {
+		if p.turn.Hangs {
+			events = append(events, p.event())
 		}
 	}
 	return events
 }
 
+// Settles notes the fate of a part, before the write that settles it is followed.
+func (ds *Doubts) Settles(part []byte, committed bool) {
+	if d := ds.parts[string(part)]; d != nil {
+		d.Applied = committed
+	}
+}
+
 // Follow takes in a write that the table already has, and returns its events. Those of different doubts are in no order.
-func (ds *Doubts) Follow(changes []Entry, keys *Table, horizon *Horizon) (events []DoubtEvent) {
+func (ds *Doubts) Follow(seq Seq, changes []Entry, keys *Table, horizon *Horizon) (events []DoubtEvent) {
 	if len(ds.parts)+len(ds.pools) == 0 && !keys.HasParts() {
 		return nil
+	}
+	if ds.seq = seq; ds.horizon != horizon {
+		ds.horizon = horizon
+		for _, d := range ds.parts {
+			ds.noteEnds(d)
+		}
 	}
 	for _, change := range changes {
 		old := ds.parts[string(change.Key)]
 		if old != nil {
 			delete(ds.parts, string(change.Key))
-			if slices.ContainsFunc(old.timed, horizon.Ends) {
-				events = append(events, DoubtEvent{old, DoubtLapses})
-			} else {
-				events = append(events, DoubtEvent{old, DoubtEnds})
-			}
+			ds.dropFirmPools(old)
+			events = append(events, DoubtEvent{Doubt: &old.Doubt, Kind: DoubtEnds, Hindsight: &old.Hindsight})
 		}
 		switch {
 		case change.form() == partForm:
-			events = append(events, DoubtEvent{ds.addPart(change, keys, old != nil), DoubtBegins})
+			events = append(events, DoubtEvent{Doubt: ds.addPart(change, keys, old != nil), Kind: DoubtBegins})
 		case change.form() == commitForm && slices.ContainsFunc(changes, isReply):
 			prefix := string(hiddenName(partForm, change.Key[len(hiddenPrefix)+1:]))
 			for name, d := range ds.parts {
 				if strings.HasPrefix(name, prefix) {
-					events = append(events, DoubtEvent{d, DoubtCommits})
+					events = append(events, DoubtEvent{Doubt: &d.Doubt, Kind: DoubtCommits})
 				}
 			}
 		}
 	}
-	return ds.reviewPools(events, keys, horizon)
+	return ds.reviewPools(events, keys)
 }
 
 func isReply(e Entry) bool { return e.Kind == Saved && e.form() < unseen }
 
 func (ds *Doubts) addPart(part Entry, keys *Table, placed bool) *Doubt {
-	d := &Doubt{Placed: placed}
+	d := &openDoubt{Doubt: Doubt{Placed: placed}, began: ds.seq}
+	hide := func(e Entry) Hidden {
+		_, present := e.Shown()
+		return Hidden{Present: present, Pool: ds.addPoolOf(e, d, keys), timed: Entry{Version: e.Version, Expiry: e.Expiry}}
+	}
 	for _, key := range keysOfPart(part) {
 		marked, _ := keys.Get(key)
 		m := readMark(marked)
-		doubtful := m.isWritten() && !(m.base.Deletes() && m.intent.Deletes())
-		for _, e := range [...]Entry{m.base, m.intent} {
-			if e.Expiry != 0 {
-				doubtful, d.timed = true, append(d.timed, Entry{Version: e.Version, Expiry: e.Expiry})
-			}
-			if c := readClaim(e); c.amount != 0 && ds.pools[string(c.pool)] == nil {
-				ds.pools[string(c.pool)] = nil
-			}
+		k := MarkedKey{string(key), m.isWritten() && !(m.base.Deletes() && m.intent.Deletes()), hide(m.base), hide(m.intent)}
+		if shown, _ := m.intent.Shown(); placed && shown.Expiry != 0 {
+			shown.Key, shown.Value = bytes.Clone(key), bytes.Clone(shown.Value)
+			k.Intent.Shown = shown
 		}
-		if doubtful {
-			d.Keys = append(d.Keys, string(key))
+		if d.Marked = append(d.Marked, k); k.Written || m.base.Expiry != 0 {
+			d.Keys = append(d.Keys, k.Key)
 		}
 	}
+	ds.noteEnds(d)
 	ds.parts[string(part.Key)] = d
-	return d
+	return &d.Doubt
 }
 
-// reviewPools looks at every one, since a pool's last firm claim can end without a write to the pool.
-func (ds *Doubts) reviewPools(events []DoubtEvent, keys *Table, horizon *Horizon) []DoubtEvent {
-	for key, d := range ds.pools {
-		var p pool
-		e, _ := keys.Get([]byte(key))
-		if e = e.unmarked(); e.isPool() {
-			p.readSums(e)
-		}
-		fragile := !p.lasting && p.isUndecided()
-		if fragile && p.sold == 0 {
-			ds.tx.Begin(Basis{Keys: keys, Settled: true, Horizon: horizon, CommittedHorizon: horizon})
-			p.read(&ds.tx, e)
-		}
-		if d == nil && p.mayBeAbsent() {
-			ds.pools[key] = &Doubt{Keys: []string{key}}
-			events = append(events, DoubtEvent{ds.pools[key], DoubtBegins})
-		} else if d != nil && !p.mayBeAbsent() {
-			ds.pools[key] = nil
-			events = append(events, DoubtEvent{d, DoubtLapses})
-		}
-		if !fragile {
-			delete(ds.pools, key)
+func (h *Hindsight) allHidden(yield func(*Hidden) bool) {
+	for i := range h.Marked {
+		if !yield(&h.Marked[i].Base) || !yield(&h.Marked[i].Intent) {
+			return
 		}
 	}
-	return events
+}
+
+func (ds *Doubts) noteEnds(d *openDoubt) {
+	for h := range d.allHidden {
+		if h.EndedAt == 0 && ds.horizon.Ends(h.timed) {
+			h.EndedAt = ds.seq
+		}
+	}
 }

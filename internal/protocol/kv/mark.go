@@ -197,6 +197,7 @@ func (ps Parts) Settle(id []byte, committed bool) {
 		return
 	}
 	ps.change(Entry{Key: part.Key})
+	ps.announce(part.Key, committed)
 	keys := keysOfPart(part)
 	marked := slices.Grow(make([]Entry, 0, usualKeys), len(keys))[:len(keys)]
 	for i, key := range keys {

@@ -2,15 +2,40 @@ package kv
 
 import "slices"
 
-// Audience says whether any subscriber follows a key. Only progress rests on its answer.
-type Audience interface{ Watches(key []byte) bool }
+// Audience is an ensemble's subscribers.
+type Audience interface {
+	// Watches reports whether any of them follows a key. Only progress rests on its answer.
+	Watches(key []byte) bool
+	// Settles is told the fate of a part, which the changes do not show if its keys have ended. The write may yet be dropped.
+	Settles(part []byte, committed bool)
+}
 
-// WritesWatched reports whether any of the keys that Mark was given is to change, and is followed by a subscriber.
+func (ps Parts) announce(part []byte, committed bool) {
+	if ps.basis.Audience != nil {
+		ps.basis.Audience.Settles(part, committed)
+	}
+}
+
+// WritesWatched reports whether any of the keys that Mark was given is to change, and a subscriber follows either that
+// or a pool that may come or go with it.
 func (ps Parts) WritesWatched(keys [][]byte) bool {
 	return ps.basis.Audience != nil && slices.ContainsFunc(keys, func(key []byte) bool {
 		at := ps.find(key)
-		return at >= 0 && ps.changes[at].isMark() && readMark(ps.changes[at]).isWritten() && ps.basis.Audience.Watches(ps.changes[at].Key)
+		if at < 0 || !ps.changes[at].isMark() {
+			return false
+		}
+		m := readMark(ps.changes[at])
+		return m.isWritten() && (ps.basis.Audience.Watches(ps.changes[at].Key) || ps.keepsWatchedPool(m.base) || ps.keepsWatchedPool(m.intent))
 	})
+}
+
+func (ps Parts) keepsWatchedPool(e Entry) bool {
+	c := readClaim(e)
+	if c.amount == 0 || !ps.basis.Audience.Watches(c.pool) {
+		return false
+	}
+	stored, _ := ps.load(c.pool)
+	return new(pool).readIfFragile(stored)
 }
 
 // Place gives a part's intents the version of this write, and reports whether it could. It must be called only while
@@ -26,10 +51,11 @@ func (ps Parts) Place(id []byte) bool {
 	for _, key := range keysOfPart(part) {
 		marked, _ := ps.load(key)
 		m := readMark(marked)
-		if ps.basis.Horizon.Ends(m.intent) {
-			return false // A later version would put it beyond the horizon again.
+		if ps.basis.Horizon.Ends(m.base) {
+			return false // It is too late for the request to take effect.
 		}
-		if m.isWritten() && !m.intent.Deletes() {
+		// A later version would put an intent that has ended beyond the horizon again.
+		if m.isWritten() && !m.intent.Deletes() && !ps.basis.Horizon.Ends(m.intent) {
 			m.intent.Version = ps.basis.Next
 			placed = append(placed, m.entry(ps.basis.Next))
 		}

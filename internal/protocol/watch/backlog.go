@@ -1,6 +1,10 @@
 package watch
 
 import (
+	"cmp"
+	"slices"
+	"strings"
+
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -12,14 +16,21 @@ import (
 //   - A request that was placed belongs at the write that placed it. If its reply is saved under one of the topic's own
 //     keys, it belongs with that instead.
 //   - Of any other, it is known only that it came between the writes that marked and settled it. Those two and all
-//     between them make one message. The same goes for a doubt that has lapsed.
+//     between them make one message.
+//   - A key whose timer ran out under its mark ends at the write that ended the others of that timer.
 //
 // A write waits for the doubts that began before it. Later ones matter only if it is joined with later writes.
 type backlog struct {
+	prefix string
 	// writes is in the order of seqs.
 	writes []*heldWrite
 	doubts map[*kv.Doubt]span
+	pools  hanging
 	bytes  int
+}
+
+func newBacklog(prefix string) *backlog {
+	return &backlog{prefix: prefix, doubts: map[*kv.Doubt]span{}, pools: hanging{}}
 }
 
 // A span has the write at which a doubt began, and the one at which its changes belong if it is Placed.
@@ -37,6 +48,9 @@ type heldWrite struct {
 	// deferred has the keys that got their version here, but are sent with the write deferredTo.
 	deferred   []string
 	deferredTo kv.Seq
+	// ended has the marked keys that end here. Several requests may guard each.
+	ended map[string]bool
+	pools map[string]*poolNews
 }
 
 // heldWriteBytes is about what one takes, apart from its entries.
@@ -53,7 +67,7 @@ func (b *backlog) reach(seq kv.Seq, madeAt mono.Time) *heldWrite {
 // add takes in the topic's share of a write, and copies the entries.
 func (b *backlog) add(seq kv.Seq, madeAt mono.Time, entries []byte, events []kv.DoubtEvent) {
 	w := b.reach(seq, madeAt)
-	settled := map[string]*kv.Doubt{}
+	settled := map[string]settledKey{}
 	for _, e := range events {
 		switch s := b.doubts[e.Doubt]; e.Kind {
 		case kv.DoubtBegins:
@@ -65,28 +79,118 @@ func (b *backlog) add(seq kv.Seq, madeAt mono.Time, entries []byte, events []kv.
 				b.doubts[e.Doubt] = span{s.from, w}
 			}
 		case kv.DoubtEnds:
-			for _, key := range e.Keys {
-				settled[key] = e.Doubt
+			if !e.Placed {
+				s.place = w
 			}
-		case kv.DoubtLapses:
-			s.from.until = seq
+			for i := range e.Marked {
+				k := settledKey{&e.Marked[i], s, e.Applied && e.Marked[i].Written, e.Placed}
+				if b.countClaims(k, w); strings.HasPrefix(k.Key, b.prefix) {
+					settled[k.Key] = k
+					b.endOnTime(k)
+				}
+			}
+			s.from.doubts--
+			delete(b.doubts, e.Doubt)
+		case kv.PoolTurns:
+			w.newsOf(e.Keys[0]).turn = e.Pool
 		}
 	}
 	for r := codec.NewReader(entries); r.More(); {
-		e, into := kv.ReadEntry(&r), w
-		if d := settled[string(e.Key)]; d != nil && d.Placed && e.Version <= b.doubts[d].from.seq {
-			into = b.doubts[d].place
-		} else if d != nil {
-			b.doubts[d].from.until = seq
+		e := kv.ReadEntry(&r)
+		switch k, found := settled[string(e.Key)]; {
+		case found && k.endedAt() != 0 && e.Deletes():
+		case k.changed:
+			b.put(k.takePlace(), e)
+		default:
+			b.put(w, e)
 		}
-		into.entries = e.Append(into.entries)
 	}
-	b.bytes += len(entries)
-	for _, e := range events {
-		if e.Kind == kv.DoubtEnds || e.Kind == kv.DoubtLapses {
-			b.doubts[e.Doubt].from.doubts--
-			delete(b.doubts, e.Doubt)
+}
+
+func (b *backlog) put(w *heldWrite, e kv.Entry) {
+	b.bytes -= len(w.entries)
+	w.entries = e.Append(w.entries)
+	b.bytes += len(w.entries)
+}
+
+// A settledKey is one of a doubt that has ended.
+type settledKey struct {
+	*kv.MarkedKey
+	span
+	changed, placed bool
+}
+
+// takePlace returns the write at which the topic is to be shown something that the request has done.
+func (k settledKey) takePlace() *heldWrite {
+	if !k.placed {
+		k.from.until = k.place.seq
+	}
+	return k.place
+}
+
+// endedAt ignores the timer of an entry that was replaced, since a request takes effect only before that runs out.
+func (k settledKey) endedAt() kv.Seq {
+	if k.changed {
+		return k.Intent.EndedAt
+	}
+	return k.Base.EndedAt
+}
+
+// endOf returns the write at which a key has ended under its mark. That may have brought the topic nothing so far.
+func (b *backlog) endOf(k settledKey) *heldWrite {
+	seq := max(k.endedAt(), k.from.seq)
+	if k.changed {
+		seq = max(seq, k.takePlace().seq)
+	}
+	at, found := slices.BinarySearchFunc(b.writes, seq, func(w *heldWrite, seq kv.Seq) int { return cmp.Compare(w.seq, seq) })
+	if !found {
+		b.writes = slices.Insert(b.writes, at, &heldWrite{first: seq, seq: seq, madeAt: b.writes[at-1].madeAt})
+		b.bytes += heldWriteBytes
+	}
+	return b.writes[at]
+}
+
+// endOnTime takes the place of the delete that comes with the settling, if the key's timer has run out.
+func (b *backlog) endOnTime(k settledKey) {
+	if k.endedAt() == 0 {
+		return
+	}
+	end := b.endOf(k)
+	lived := k.changed && end != k.place
+	if lived {
+		b.put(k.place, k.Intent.Shown)
+	}
+	if (lived || k.Base.Present) && !end.ended[k.Key] {
+		if end.ended == nil {
+			end.ended = map[string]bool{}
 		}
+		end.ended[k.Key] = true
+		b.put(end, kv.Entry{Key: []byte(k.Key)})
+	}
+}
+
+// countClaims notes from which write to which the key has been a claim of one of the topic's pools, under its mark.
+func (b *backlog) countClaims(k settledKey, settling *heldWrite) {
+	watched := func(h kv.Hidden) bool { return h.Pool != nil && strings.HasPrefix(*h.Pool, b.prefix) }
+	count := func(h kv.Hidden, from, to *heldWrite) {
+		from.newsOf(*h.Pool).claims++
+		to.newsOf(*h.Pool).claims--
+	}
+	end := func() *heldWrite {
+		if k.endedAt() == 0 {
+			return settling
+		}
+		return b.endOf(k)
+	}
+	switch {
+	case watched(k.Base) && (!k.changed || watched(k.Intent) && *k.Base.Pool == *k.Intent.Pool):
+		count(k.Base, k.from, end())
+		return
+	case watched(k.Base):
+		count(k.Base, k.from, k.takePlace())
+	}
+	if k.changed && watched(k.Intent) {
+		count(k.Intent, k.takePlace(), end())
 	}
 }
 
@@ -95,6 +199,11 @@ func (b *backlog) next() *heldWrite {
 	for len(b.writes) > 0 && b.writes[0].doubts == 0 {
 		w := b.writes[0]
 		b.writes[0], b.writes, b.bytes = nil, b.writes[1:], b.bytes-heldWriteBytes
+		if w.pools != nil {
+			b.bytes -= len(w.entries)
+			b.pools.correct(w)
+			b.bytes += len(w.entries)
+		}
 		if w.first < w.seq && len(w.deferred) > 0 && deletesAny(w.entries, w.deferred) {
 			w.until = max(w.until, w.deferredTo) // A delete has its message's version, which would be above the key's next.
 		}

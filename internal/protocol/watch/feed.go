@@ -33,9 +33,10 @@ type Feed struct {
 	// uncommitted is in the order of seqs.
 	uncommitted []record
 
-	// doubts is nil until the first watch, and making is the write between Write and Applied.
+	// doubts is nil until the first watch, and making is the write between Write and Applied, made at now.
 	doubts *kv.Doubts
 	making []kv.Entry
+	now    kv.Times
 
 	// audience belongs to the hub. That takes topicsMu to add or remove a topic, for the sake of Watches.
 	audience
@@ -81,7 +82,7 @@ const (
 const snapshotBytesPerKey, copiedPerChange, longestPacked = 1, 4000, 1 << 10
 
 // size is about how much memory the record keeps alive.
-func (r *record) size() int { return 96 + len(r.changes) + r.ending.Size() + 16*len(r.doubts) }
+func (r *record) size() int { return 96 + len(r.changes) + r.ending.Size() + 32*len(r.doubts) }
 
 // NewFeed returns a feed that nobody wants yet.
 func (h *Hub) NewFeed(id quorum.EnsembleID) *Feed { return &Feed{Ensemble: id, hub: h} }
@@ -97,14 +98,21 @@ func (f *Feed) Watches(key []byte) (watched bool) {
 	return watched
 }
 
+// Settles implements kv.Audience.
+func (f *Feed) Settles(part []byte, committed bool) {
+	if f.doubts != nil {
+		f.doubts.Settles(part, committed)
+	}
+}
+
 // NeedsParts reports whether FollowParts must come before a query is admitted.
 func (f *Feed) NeedsParts(q *Query, keys *kv.Table) bool {
 	return !q.IsWait() && f.doubts == nil && keys.HasParts()
 }
 
 // FollowParts is given entries that include all the table's parts.
-func (f *Feed) FollowParts(keys *kv.Table, horizon *kv.Horizon, unsettled []kv.Entry) {
-	f.doubts = kv.DoubtsOf(keys, horizon, unsettled)
+func (f *Feed) FollowParts(seq kv.Seq, keys *kv.Table, horizon *kv.Horizon, unsettled []kv.Entry) {
+	f.doubts = kv.DoubtsOf(seq, keys, horizon, unsettled)
 }
 
 // Admit starts a query at the leader's present state, which is that after write seq. The state may
@@ -116,7 +124,7 @@ func (f *Feed) Admit(q *Query, keys *kv.Table, horizon *kv.Horizon, seq kv.Seq, 
 		r.differs = q.differs(keys, horizon)
 	} else {
 		if f.doubts == nil {
-			f.FollowParts(keys, horizon, nil)
+			f.FollowParts(seq, keys, horizon, nil)
 		}
 		snapshot := keys.Snapshot()
 		r.snapshot, r.takenAt, r.doubts = &snapshot, now, f.doubts.Open()
@@ -143,7 +151,7 @@ func (f *Feed) Write(seq kv.Seq, changes []kv.Entry, keys *kv.Table, horizon *kv
 			encoded = dated(shown, now).Append(encoded)
 		}
 	}
-	r.changes, f.making = encoded, changes
+	r.changes, f.making, f.now = encoded, changes, now
 	f.uncommitted = append(f.uncommitted, r)
 }
 
@@ -152,6 +160,18 @@ func dated(e kv.Entry, now kv.Times) kv.Entry {
 	e.Expiry = kv.Timer(e.Expiry.EndsAt(now))
 	e.Kind = kv.Plain
 	return e
+}
+
+// dateAll does the same for the entries that new events carry.
+func dateAll(events []kv.DoubtEvent, now kv.Times) {
+	for _, e := range events {
+		if e.Pool != nil {
+			e.Pool.Shown = dated(e.Pool.Shown, now)
+		}
+		for i := 0; e.Hindsight != nil && i < len(e.Marked); i++ {
+			e.Marked[i].Intent.Shown = dated(e.Marked[i].Intent.Shown, now)
+		}
+	}
 }
 
 // asSeen returns a change as clients see it, or false if they could not tell that it was made. They cannot see
@@ -183,7 +203,8 @@ func (f *Feed) Applied(keys *kv.Table, before, after *kv.Horizon, now mono.Time)
 		r.ending = keys.Ending(before, after)
 	}
 	if f.doubts != nil {
-		r.doubts = f.doubts.Follow(f.making, keys, after)
+		r.doubts = f.doubts.Follow(r.seq, f.making, keys, after)
+		dateAll(r.doubts, f.now)
 	}
 	r.madeAt, f.making = now, nil
 }

@@ -16,7 +16,7 @@ const maxWithheldBytes = kv.MaxWriteBytes
 func (h *Hub) withhold(t *topic, r *record, doubts []kv.DoubtEvent) {
 	f := r.feed
 	if t.backlog == nil {
-		t.backlog = &backlog{doubts: map[*kv.Doubt]span{}}
+		t.backlog = newBacklog(t.watches[0].prefix)
 		f.backlogs++
 		h.backlogs++
 	}

@@ -1,0 +1,94 @@
+package kv
+
+import (
+	"slices"
+	"strconv"
+)
+
+// A PoolTurn is how a write has left a pool that OF has made.
+type PoolTurn struct {
+	// Shown has no version if the pool is not shown. It has its value all the same.
+	Shown Entry
+	// Hangs is set if the pool has only marked claims. It then exists just while one of those does.
+	Hangs bool
+}
+
+// A fragilePool has marked claims, and ends with its last claim.
+type fragilePool struct {
+	turn *PoolTurn
+	// hungAt is the last write after which it hung on those.
+	hungAt Seq
+}
+
+func (p *fragilePool) event() DoubtEvent {
+	return DoubtEvent{Doubt: &Doubt{Keys: []string{string(p.turn.Shown.Key)}}, Kind: PoolTurns, Pool: p.turn}
+}
+
+// readIfFragile reads the sums from any entry of a pool's key, and reports whether that is such a pool.
+func (p *pool) readIfFragile(e Entry) bool {
+	if e = e.unmarked(); e.isPool() {
+		p.readSums(e)
+	}
+	return !p.lasting && p.isUndecided()
+}
+
+// addPoolOf puts the pool of a claim in doubt if it is fragile, and then returns its key.
+func (ds *Doubts) addPoolOf(e Entry, d *openDoubt, keys *Table) *string {
+	c := readClaim(e)
+	if c.amount == 0 {
+		return nil
+	}
+	if stored, _ := keys.Get(c.pool); !new(pool).readIfFragile(stored) {
+		return nil
+	}
+	key := string(c.pool)
+	if ds.pools[key] == nil {
+		ds.pools[key] = &fragilePool{turn: new(PoolTurn)}
+	}
+	if !slices.Contains(d.Keys, key) {
+		d.Keys = append(d.Keys, key)
+	}
+	return &key
+}
+
+// dropFirmPools leaves out those that have had other claims for as long as a doubt has lasted.
+func (ds *Doubts) dropFirmPools(d *openDoubt) {
+	for h := range d.allHidden {
+		if h.Pool == nil {
+			continue
+		}
+		if p := ds.pools[*h.Pool]; p == nil || p.hungAt < d.began {
+			h.Pool = nil
+		}
+	}
+}
+
+// reviewPools looks at every one, since a pool's last firm claim can end without a write to the pool.
+func (ds *Doubts) reviewPools(events []DoubtEvent, keys *Table) []DoubtEvent {
+	for key, known := range ds.pools {
+		var p pool
+		e, _ := keys.Get([]byte(key))
+		if !p.readIfFragile(e) {
+			delete(ds.pools, key)
+		} else if p.sold == 0 {
+			ds.tx.Begin(Basis{Keys: keys, Settled: true, Horizon: ds.horizon, CommittedHorizon: ds.horizon})
+			p.read(&ds.tx, e.unmarked())
+		}
+		shown, present := e.Shown()
+		if !present || ds.horizon.Ends(e) {
+			shown = Entry{}
+		}
+		hangs := p.mayBeAbsent()
+		if hangs {
+			known.hungAt = ds.seq
+		}
+		if hangs != known.turn.Hangs || hangs && shown.Version != known.turn.Shown.Version {
+			if shown.Key, shown.Value = []byte(key), slices.Clone(shown.Value); hangs {
+				shown.Value = strconv.AppendInt(nil, p.capacity, 10)
+			}
+			known.turn = &PoolTurn{shown, hangs}
+			events = append(events, known.event())
+		}
+	}
+	return events
+}

@@ -1,0 +1,85 @@
+package watch
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// hanging has, by their keys, the pools that have marked claims at the write up to which a backlog has been sent.
+// A pool that has no others comes and goes with those, wherever in the history they have turned out to belong.
+type hanging map[string]hangingPool
+
+type hangingPool struct {
+	claims int
+	// turn is nil unless the pool hangs on them. Sent is then the version that subscribers have, or zero.
+	turn *kv.PoolTurn
+	sent kv.Seq
+}
+
+// poolNews is what one write adds to a pool's marked claims, and its turn if it has one.
+type poolNews struct {
+	claims int
+	turn   *kv.PoolTurn
+}
+
+func (w *heldWrite) newsOf(pool string) *poolNews {
+	if w.pools == nil {
+		w.pools = map[string]*poolNews{}
+	}
+	if w.pools[pool] == nil {
+		w.pools[pool] = new(poolNews)
+	}
+	return w.pools[pool]
+}
+
+// correct takes in the next write, and rewrites its entries of the pools that hung before it or hang after it.
+func (h hanging) correct(w *heldWrite) {
+	for _, key := range slices.Sorted(maps.Keys(w.pools)) {
+		p, news := h[key], w.pools[key]
+		p.claims += news.claims
+		if p.turn != nil || news.turn != nil {
+			p.correct(w, key, news.turn)
+		}
+		if h[key] = p; p.claims == 0 && p.turn == nil {
+			delete(h, key)
+		}
+	}
+}
+
+func (p *hangingPool) correct(w *heldWrite, key string, turn *kv.PoolTurn) {
+	others := without(w.entries, key)
+	e := kv.Entry{Version: p.sent}
+	switch {
+	case turn == nil && len(others) < len(w.entries), p.turn == nil && !turn.Hangs:
+		p.turn = nil // The request that ends its last claim has also written the pool's key.
+		return
+	case p.turn == nil:
+		p.turn, p.sent, e = turn, turn.Shown.Version, turn.Shown
+	case turn != nil:
+		p.turn, w.entries, e = turn, others, turn.Shown
+	}
+	switch {
+	case !p.turn.Hangs:
+		p.turn = nil
+	case p.claims == 0:
+		e = kv.Entry{Key: []byte(key)}
+	case e.Version == 0:
+		e = p.turn.Shown
+		e.Version = w.seq
+	}
+	if e.Version != p.sent {
+		w.entries, p.sent = e.Append(others), e.Version
+	}
+}
+
+func without(entries []byte, key string) (others []byte) {
+	for r := codec.NewReader(entries); r.More(); {
+		if e := kv.ReadEntry(&r); string(e.Key) != key {
+			others = e.Append(others)
+		}
+	}
+	return others
+}

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
+)
+
+// onPatientStage leaves marks alone for five seconds.
+func onPatientStage(t *testing.T, play func(*story)) {
+	p := calm(3, 1)
+	p.lease = 5 * time.Second
+	onStageWith(t, p, 2, func(s *story, _ []*node) { play(s) })
+}
+
+func TestNoChainOfNewPoolsOrEndingTimersHoldsAWatcherBack(t *testing.T) {
+	t.Parallel()
+	for name, each := range map[string]struct{ before, request string }{
+		"takes":            {"DEL c", "TAKE {b}pool# {b}claim# 1 OF 6 PX 600000"},
+		"unwatched claims": {"DEL c", "TAKE {b}pool# claim#{b} 1 OF 6"},
+		"confirms":         {"CAS.DO r#{b} TAKE {b}pool# {b}claim# 1 OF 6 PX 600000", "PERSIST {b}claim#"},
+		"releases":         {"CAS.DO r#{b} TAKE {b}pool# {b}claim# 1 OF 6", "DEL {b}claim#"},
+		"short holds":      {"SET {b}other# x PX 30", "SET {b}seat# x PX 10"},
+		"guards":           {"CAS.SET {b}seat# 0 x {b}other# 0 x PX 30", "IFEQ {b}seat# x"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onPatientStage(t, func(s *story) {
+				w := s.watchRow()
+				finishLast := func(int) {}
+				for i := range 8 {
+					w.history()
+					s.require(i < 2 || w.keys[fmt.Sprint(i-2)], "write %d is withheld for later marks", i-2)
+					numbered := strings.NewReplacer("#", fmt.Sprint(i)).Replace
+					s.exchange(numbered(each.before))
+					_, finish := s.coordinate(numbered("CAS.DO d# SET {a}# x "+each.request), upToTheDecision)
+					finishLast(9 * stepsInAll)
+					finishLast = finish
+					s.exchange(numbered("SET {b}# x"))
+					s.pass(150 * ms)
+				}
+				finishLast(9 * stepsInAll)
+			})
+		})
+	}
+}
+
+func TestAWatcherSeesAKeyThatBeginsAndEndsUnderItsMark(t *testing.T) {
+	t.Parallel()
+	for decisions, want := range []string{"[][2][2 3]", "[][1 pool][1 2 pool][2][2 3]"} {
+		onPatientStage(t, func(s *story) {
+			w := s.watchRow()
+			w.history()
+			_, goOn := s.coordinate("CAS.DO d TAKE {b}pool {b}1 1 OF 6 PX 100 DEL a", upToTheDecision)
+			goOn(decisions)
+			s.exchange("SET {b}2 x")
+			s.exchange("SET c x PX 100")
+			s.pass(300 * ms)
+			s.exchange("SET {b}3 x")
+			s.require(s.within(time.Minute, s.unmarked), "the marks stay")
+			s.require(w.history() == want, "after %d decisions the watcher has had %s", decisions, w.history())
+		})
+	}
+}
+
+// watchPools checks that each copy has the pools p and q just if it has any of their claims, and that each item is news.
+func (s *story) watchPools() *rowWatcher {
+	w, versions, last := s.watchRow(), map[string]uint64{}, uint64(0)
+	w.check = func(f frame.Frame) {
+		for _, pool := range []string{"p", "q"} {
+			s.require(w.keys[pool] == (w.keys[pool+"0"] || w.keys[pool+"1"] || w.keys[pool+"2"]), "the copy at %d is %v", f.Number, w.keys)
+		}
+		s.require(f.Number > last || last == 0, "message %d follows %d", f.Number, last)
+		last = f.Number
+		for e := range f.All() {
+			had, known := versions[string(e.Key)]
+			s.require(e.Version <= f.Number && (!known || e.Version > had || e.Version == 0 && had != 0), "message %d takes %s from %d to %d", f.Number, e.Key, had, e.Version)
+			versions[string(e.Key)] = e.Version
+		}
+	}
+	return w
+}
+
+func TestAWatchedPoolComesAndGoesWithItsClaims(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		var watchers []*rowWatcher
+		var open []func(int)
+		for turn := range 2000 {
+			if turn%41 == 0 {
+				watchers = append(watchers, s.watchPools())
+			}
+			pool := pick(s.rand, "{b}p", "{b}q")
+			claim := pool + pick(s.rand, "0", "1", "2")
+			take := fmt.Sprintf("TAKE %s %s 1 OF 6", pool, claim)
+			clause := pick(s.rand, take, take+" PX 20", take+" PX 60", "DEL "+claim, "DEL "+claim, "PERSIST "+claim, "PEXPIRE "+claim+" 30", "IFEQ "+claim+" 1")
+			switch {
+			case s.chance(0.1):
+				s.exchange(fmt.Sprintf("CAS.DO r%d{b} SET c{b} x PX 10 %s", turn, clause))
+			case s.chance(0.15):
+				s.exchange("SET c x PX 10")
+				s.pass(15 * ms)
+				s.exchange("GET c")
+			case len(open) < 3:
+				request := fmt.Sprintf("CAS.DO %s%d SET {a}%[2]d x %s", pick(s.rand, "d", "d", "{b}r"), turn, clause)
+				_, goOn := s.coordinateWith(pick(s.rand, counted, counted, counted, leftOut), request, stepsToPrepare)
+				open = append(open, goOn)
+			case s.chance(0.25):
+				i := s.rand.IntN(len(open))
+				open[i](3 * stepsInAll)
+				open = slices.Delete(open, i, i+1)
+			default:
+				pick(s.rand, open...)(2)
+			}
+			for _, w := range watchers {
+				w.history()
+			}
+		}
+		s.require(s.within(time.Minute, s.unmarked), "the marks stay")
+		s.pass(time.Second)
+		stored := s.watchRow().history()
+		for _, w := range watchers {
+			s.require(strings.HasSuffix(w.history(), stored), "a watcher ends with %v, and the store with %s", w.keys, stored)
+		}
+	})
+}

@@ -26,11 +26,7 @@ That was at first untrue of the request's own key, which could be found absent a
 
 Each prefix has its own backlog (`watch/backlog.go`). It holds the writes that follow a mark on one of its keys, and puts a request's changes at its place once they are known. A snapshot is taken at once, and amended from the backlog. The drain is gone.
 
-Writes are still joined into one message where the ensemble cannot tell the order. A write can then also wait for the marks that there are at the end of its message. That is so if:
-
-- a request was not placed, or was placed before this leader had a subscriber;
-- a timer ran out under a mark, as in [W46](w46-half-a-hold-ends.md);
-- it is undecided whether a watched pool exists.
+Writes are still joined into one message where the ensemble cannot tell the order. A write can then also wait for the marks that there are at the end of its message. That is so if a request was not placed, or was placed before this leader had a subscriber. At first it was also so for [new pools and for timers under marks](s55-new-pools-starve-subscribers.md).
 
 A pool gets its new version when a take is applied, so that comes in a later message than the claim. A subscriber who also watches the request's key, in the same ensemble, gets the request with the write that saves its reply.
 
@@ -57,4 +53,4 @@ So with the processors saturated, 31% to 59% fewer baskets on watched keys go th
 
 ## What is left
 
-Coordinators of 0.3.0 place nothing, and a home of 0.3.0 takes no reservation. Their requests are joined, so subscribers hear nothing while those keep overlapping (`TestKnownS55OverlappingRequestsOfAnEarlierReleaseHoldASubscriberBack`). No write waits, and progress stands still as it should.
+Coordinators of 0.3.0 place nothing, and a home of 0.3.0 takes no reservation. Their requests are joined, so subscribers hear nothing while those keep overlapping (`TestKnownS55OverlappingRequestsOfAnEarlierReleaseHoldASubscriberBack`). No write waits, and progress stands still as it should. The same goes for requests that [have no time to be placed](s69-placing-on-slow-disks.md).

@@ -1,6 +1,7 @@
 package basket
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 const PlaceCommand = "tutti.place"
 
 // AskForPlace is for the vote of a prepare that has marked its keys. Such a vote has no other use for its Stamps.
-func (v *Vote) AskForPlace() { v.Stamps = []byte{1} }
+func (v *Vote) AskForPlace(syncTime time.Duration) { v.Stamps = codec.AppendUint(nil, uint64(syncTime)) }
 
 func (v *Vote) asksForPlace() bool { return len(v.Stamps) > 0 }
 
@@ -42,9 +43,9 @@ func (c *Coordinator) place() {
 	switch {
 	case !slices.ContainsFunc(c.parts, func(p part) bool { return p.vote.asksForPlace() }), c.decision.Keep > 0 && !c.homeReserves:
 		c.decide(c.gather())
-	case c.decision.Keep == 0 && c.hasTimeFor(2):
+	case c.decision.Keep == 0 && c.hasTimeFor(2, 1):
 		c.placeAll()
-	case c.decision.Keep > 0 && c.hasTimeFor(3):
+	case c.decision.Keep > 0 && c.hasTimeFor(3, 1):
 		c.sendReservation(Step{command: PrepareCommand}, []byte("DEL"), c.request.Key)
 		c.steps[len(c.steps)-1].command = reserveToPlace
 	default:
@@ -52,28 +53,33 @@ func (c *Coordinator) place() {
 	}
 }
 
-// hasTimeFor reports whether the request can spare a multiple of the time since its last prepares were sent. If not, it
-// goes unplaced, so that subscribers wait and no write fails for their sake. A key that it needs must last as long too.
-func (c *Coordinator) hasTimeFor(multiple time.Duration) bool {
-	limit := c.timeout
+// hasTimeFor reports whether the request has time for some commits and one to spare, going by those that are done.
+// If not, it goes unplaced, so that subscribers wait and no write fails for their sake.
+// A key that it needs must last as long too.
+func (c *Coordinator) hasTimeFor(commits, done time.Duration) bool {
+	limit, syncTime := c.timeout, time.Duration(0)
 	needsKey := func(i int) bool {
 		clause := &c.request.Clauses[i]
 		return clause.Verb == IfEqual || clause.Verb == Expire || clause.Verb == Persist || clause.Verb == IfVersion && clause.Number != 0
 	}
 	for i := range c.parts {
-		if p := &c.parts[i]; p.vote.Lasts > 0 && p.vote.Lasts < limit.Microseconds() && slices.ContainsFunc(p.clauses, needsKey) {
+		p := &c.parts[i]
+		stamps := codec.NewReader(p.vote.Stamps)
+		syncTime = max(syncTime, time.Duration(stamps.Uint()))
+		if p.vote.Lasts > 0 && p.vote.Lasts < limit.Microseconds() && slices.ContainsFunc(p.clauses, needsKey) {
 			limit = time.Duration(p.vote.Lasts) * time.Microsecond
 		}
 	}
-	const syncsPerCommit = 2 // The prepares may have found the disks idle.
-	return c.now+multiple*syncsPerCommit*(c.now-c.askedAt) < limit
+	// The prepares may have found the disks idle, but a commit can take two syncs.
+	took := (c.now - c.askedAt) / done
+	return c.now+(commits+1)*max(took, 2*min(took, cmp.Or(syncTime, took))) < limit
 }
 
 func (c *Coordinator) reservedToPlace(fate Fate, vote Vote) {
 	switch c.refusing.reserved = fate == Unknown || fate == Answered && !vote.Busy && vote.Applied(); {
 	case fate == Unknown:
 		c.startOver()
-	case c.refusing.reserved && c.hasTimeFor(1): // Two commits are over, and two are to come.
+	case c.refusing.reserved && c.hasTimeFor(2, 2):
 		c.placeAll()
 	default:
 		c.decide(c.gather())

@@ -13,7 +13,7 @@ func runWatched(t *testing.T, line string, sync, timeout, lasts time.Duration) (
 	for round := c.Start(); len(round) > 0; {
 		var reply Reply
 		vote := Vote{Lasts: lasts.Microseconds()}
-		vote.AskForPlace()
+		vote.AskForPlace(sync)
 		switch reply.Body = vote.Append(nil); round[0].command {
 		case OpenCommand:
 			reply.Body = (&Ruling{Standing: Begun, Result: Result{Failed: TakesReservations}}).Append(nil)

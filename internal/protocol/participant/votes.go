@@ -61,7 +61,7 @@ func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 		stored, keys := basket.Part{Attempt: p.Attempt, Place: p.Place}, keysOf(make([][]byte, 0, 16), clauses)
 		vote.Lasts = kv.Parts{Txn: tx}.Mark(before, p.Name(), stored.Append(note[:0]), keys, p.Age.Microseconds())
 		if !tx.Blocked() && (kv.Parts{Txn: tx}).WritesWatched(keys) {
-			vote.AskForPlace()
+			vote.AskForPlace(b.SyncTime())
 		}
 	}
 	switch {

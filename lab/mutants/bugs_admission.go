@@ -21,7 +21,7 @@ var admissionBugs = []mutant{
 	{"fence-forgets-slow-writes", "a command passes a long script of its slot whose caller has hung up",
 		[]edit{{"protocol/admission", "[]class{promptInSlot, slowInSlot}", "[]class{promptInSlot}"}}},
 	{"fence-ignores-hang-ups", "a command passes a write of other keys of its slot whose caller has hung up",
-		[]edit{{"protocol/admission", "if c.HungUp(now) {", "if c.HungUp(now) && false {"}}},
+		[]edit{{"protocol/admission", "!one.client.HungUp(now)", "(!one.client.HungUp(now) || true)"}}},
 	{"fence-trusts-an-old-roll-call", "a command relies on an answer from before it arrived, as after a pause",
 		[]edit{{"protocol/admission", "q.presentAt < a.Now {", "q.presentAt == 0 {"}}},
 	{"fence-frees-by-an-old-roll-call", "a wait for a caller who has hung up ends because that caller was once there",

@@ -79,20 +79,22 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 	if len(a.Uses) > mostKeys {
 		a.Uses = a.Uses.coarsened()
 	}
-	writes, busy := slices.ContainsFunc(a.Uses, Use.writes), f.busy[everySlot].Load() > 0
-	for i, u := range a.Uses {
-		if f.busy[u.slot].Load() > 0 && (i == 0 || a.Uses[i-1].slot != u.slot) {
-			busy = true
-			for _, c := range allInSlot {
-				f.callRoll(u.name(c), a.Now, fewClients)
-			}
-		}
-	}
+	writes := slices.ContainsFunc(a.Uses, Use.writes)
+	busy := f.busy[everySlot].Load() > 0 || slices.ContainsFunc(a.Uses, f.isBusy)
 	if !writes && !busy {
 		return nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	r := make(roll, 0, fewClients)
+	for _, u := range a.Uses {
+		if f.isBusy(u) {
+			for _, c := range allInSlot {
+				r = r.with(f.queues[u.name(c)], a.Now, fewClients)
+			}
+		}
+	}
+	f.callRoll(r, a.Now)
 	f.latest = max(f.latest+1, a.Now)
 	t := &Ticket{fence: f, entered: f.latest}
 	if a.OnlyReads && !writes && a.From.writes == 0 {
@@ -112,6 +114,8 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 	return t
 }
 
+func (f *Fence) isBusy(u Use) bool { return f.busy[u.slot].Load() > 0 }
+
 // follow has a new ticket wait for the writes in its way that have been launched, or were taken in up to some time.
 func (f *Fence) follow(t *Ticket, a Arrival, takenUpTo mono.Time) {
 	follow := func(u Use, c class) {
@@ -123,7 +127,7 @@ func (f *Fence) follow(t *Ticket, a Arrival, takenUpTo mono.Time) {
 		follow(Use{slot: everySlot}, writesOfKey)
 	}
 	for _, u := range a.Uses {
-		if f.busy[u.slot].Load() == 0 {
+		if !f.isBusy(u) {
 			continue
 		}
 		for _, c := range conflicts[u.access].follows {

@@ -11,33 +11,54 @@ import (
 // fewClients is how many are asked for the sake of one command that has just arrived. Each question is a system call.
 const fewClients = 8
 
-// callRoll asks the clients of the launched writes of a queue whether they are there, unless they are too many.
-// If all are, commands that had arrived by now need not wait for those writes as such.
-func (f *Fence) callRoll(name uint64, now mono.Time, most int) {
-	clients := make([]*Connection, 0, fewClients+1)
-	f.mu.Lock()
-	q := f.queues[name]
-	due := q != nil && q.calledAt < now
-	if due {
-		q.calledAt = now
-		for e := q.launched.first; e != nil && len(clients) <= most; e = e.next {
-			if e.previous == nil || e.previous.ticket.from != e.ticket.from {
-				clients = append(clients, e.ticket.from)
-			}
-		}
+// roll is the clients of the launched writes of some queues, who are to be asked whether they are there.
+type roll []rolled
+
+type rolled struct {
+	queue  *queue
+	client *Connection
+}
+
+// with adds a queue's clients, unless they are too many or have been asked. It is called under the lock.
+func (r roll) with(q *queue, now mono.Time, most int) roll {
+	if q == nil || q.calledAt >= now {
+		return r
 	}
-	f.mu.Unlock()
-	if !due || len(clients) > most {
+	before := len(r)
+	q.calledAt = now
+	for e := q.launched.first; e != nil; e = e.next {
+		if e.previous != nil && e.previous.ticket.from == e.ticket.from {
+			continue
+		}
+		if len(r)-before == most {
+			return r[:before]
+		}
+		r = append(r, rolled{q, e.ticket.from})
+	}
+	return r
+}
+
+// callRoll asks the clients. If all of a queue's are there, commands that had arrived by now need not wait for its writes as such.
+// It is called under the lock, which it gives up meanwhile.
+func (f *Fence) callRoll(r roll, now mono.Time) {
+	if len(r) == 0 {
 		return
 	}
-	for _, c := range clients {
-		if c.HungUp(now) {
-			return
+	f.mu.Unlock()
+	present, allThere := r[:0], true
+	for i, one := range r {
+		allThere = allThere && !one.client.HungUp(now)
+		if i+1 == len(r) || r[i+1].queue != one.queue {
+			if allThere {
+				present = append(present, one)
+			}
+			allThere = true
 		}
 	}
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	q.presentAt = max(q.presentAt, now)
+	for _, one := range present {
+		one.queue.presentAt = max(one.queue.presentAt, now)
+	}
 }
 
 // Await reports whether a ticket is still Waiting. If so, wake is returned by the call that ends the wait.
@@ -55,14 +76,16 @@ func (f *Fence) Await(t *Ticket, wake func()) (waiting, first bool) {
 // Insist must be called from time to time, for as long as it returns again. It takes out of the awaited commands' way the writes
 // of other keys whose clients are there, and the unsent ones that are Stalled or whose Patience is up.
 func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
-	queues, again := f.inTheWay(now)
-	for _, q := range queues {
-		if slices.Contains(allInSlot, q.class) {
-			f.callRoll(q.name, now, math.MaxInt)
-		}
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	queues, again := f.inTheWay(now)
+	var r roll
+	for _, q := range queues {
+		if slices.Contains(allInSlot, q.class) {
+			r = r.with(q, now, math.MaxInt)
+		}
+	}
+	f.callRoll(r, now)
 	for _, q := range queues {
 		q.passUnsent(now.Add(-cmp.Or(f.Patience, Patience)))
 		wakes = f.release(q, wakes)
@@ -72,8 +95,6 @@ func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
 
 // inTheWay returns the queues in which awaited tickets wait, and whether there are such tickets.
 func (f *Fence) inTheWay(now mono.Time) (queues []*queue, some bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
 	f.awaited = slices.DeleteFunc(f.awaited, func(t *Ticket) bool { return t.Stage() != Waiting })
 	for _, t := range f.awaited {
 		for e := t.entries; e != nil; e = e.sibling {

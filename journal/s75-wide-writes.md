@@ -1,4 +1,4 @@
-# Wide writes froze a gateway
+# S75: wide writes froze a gateway
 
 An independent test had 200 connections delete the same 4,000 keys of one slot, again and again. Answers took over four seconds, where 0.3.0 took 1.4.
 

@@ -124,10 +124,26 @@ func (g *Gateway) awaitTicket(t *admission.Ticket, deadline time.Time) bool {
 	return t.Stage() == admission.Clear
 }
 
+func (c *caller) enterRead(uses admission.Footprint) *admission.Ticket {
+	g := c.gateway
+	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(time.Now()), OnlyReads: true})
+}
+
 // passFence is awaitTicket for a read.
 func (c *caller) passFence(uses admission.Footprint, deadline time.Time) bool {
-	g := c.gateway
-	t := g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(time.Now()), OnlyReads: true})
-	defer g.leave(t, time.Time{})
-	return g.awaitTicket(t, deadline)
+	t := c.enterRead(uses)
+	defer c.gateway.leave(t, time.Time{})
+	return c.gateway.awaitTicket(t, deadline)
+}
+
+// awaitWrites is passFence without a deadline. It returns a time as for takeTurn.
+func (c *caller) awaitWrites(uses admission.Footprint) time.Time {
+	t := c.enterRead(uses)
+	if t == nil {
+		return time.Time{}
+	}
+	defer c.gateway.leave(t, time.Time{})
+	woken := make(chan time.Time, 1)
+	c.gateway.awaitFence(t, func(answered time.Time) { woken <- answered })
+	return <-woken
 }

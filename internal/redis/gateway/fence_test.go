@@ -273,3 +273,26 @@ func TestAReadWaitsForTheEndOfAPipelineThatIsBeingAnswered(t *testing.T) {
 	writer.expect("OK", "v")
 	reader.script("GET {k}seat => ann")
 }
+
+func TestASurveyLosesNeitherItsTimeNorOthersTheirPlacesAtTheFence(t *testing.T) {
+	_, g, c := setUp(t)
+	c.script("SET k v => OK")
+	var uses admission.Footprint
+	uses.Add(admission.Sets, nil) // It is in the first slot.
+	writer := &caller{gateway: g, connection: admission.Connection{HungUp: func(mono.Time) bool { return false }}}
+	write := writer.enter(uses, time.Now(), nil)
+	write.Launch(admission.Prompt)
+	var counters []*testCaller
+	for range 2 * maxSurveys {
+		counter := call(t, g)
+		counter.send("DBSIZE")
+		counters = append(counters, counter)
+	}
+	c.send("SCAN 0")
+	time.Sleep(answerWithin + 100*time.Millisecond)
+	g.leave(write, time.Now())
+	c.expect("[...")
+	for _, counter := range counters {
+		counter.expect("1")
+	}
+}

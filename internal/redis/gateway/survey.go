@@ -32,43 +32,51 @@ var errMalformed = wire.Errorf(wire.Err, "a node's reply made no sense; are the 
 // surveyed is a cluster, and the time that the survey has.
 type surveyed struct {
 	*client.Client
-	caller    *caller
 	ensembles int
 	deadline  time.Time
 }
 
-// survey runs ask once it is this caller's turn and the cluster has been reached.
-func (c *caller) survey(arrived time.Time, ask func(surveyed) *wire.Error) *wire.Error {
-	deadline := c.gateway.answerBy(arrived)
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
-	defer cancel()
+// survey runs ask once the cluster has been reached, the fence has let it read what it begins with, and it is this caller's turn.
+// It has no place while it is at the fence, where a bulk load can keep it for a second.
+func (c *caller) survey(arrived time.Time, beginsWith func(surveyed) admission.Footprint, ask func(surveyed) *wire.Error) *wire.Error {
+	g := c.gateway
 	for c.account.client.Load() == nil {
-		if ctx.Err() != nil {
+		if time.Now().After(g.answerBy(arrived)) {
 			return notApplied(c.account.lastTrouble())
 		}
 		time.Sleep(retryAfter)
 	}
+	s := surveyed{Client: c.account.client.Load()}
+	s.ensembles = s.Ensembles()
+	s.deadline = g.answerBy(later(arrived, c.awaitWrites(beginsWith(s))))
+	ctx, cancel := context.WithDeadline(context.Background(), s.deadline)
+	defer cancel()
 	err := errBusy
-	c.inTurn(ctx, c.gateway.surveys, func() {
-		cluster := c.account.client.Load()
-		err = ask(surveyed{cluster, c, cluster.Ensembles(), deadline})
-	})
+	c.inTurn(ctx, g.surveys, func() { err = ask(s) })
 	return err
 }
 
-// settle waits for the writes that the gateway has taken in for some ensembles, from first up to end.
-func (s surveyed) settle(first, end int) *wire.Error {
-	var uses admission.Footprint
-	for ensemble := first; ensemble < end; ensemble++ {
+func readsNothing(surveyed) admission.Footprint { return nil }
+
+// reading returns the footprint of a read of some ensembles, from first up to end.
+func (s surveyed) reading(first, end int) (uses admission.Footprint) {
+	for ensemble := first; ensemble < min(end, s.ensembles); ensemble++ {
 		uses.AddSlots(slot.Range(ensemble, s.ensembles))
 	}
-	if !s.caller.passFence(uses, s.deadline) {
-		return errFenced
-	}
+	return uses
+}
+
+// scanning is reading for the ensemble of a cursor.
+func (s surveyed) scanning(cursor uint64) admission.Footprint {
+	ensemble := int(min(cursor/resp.ScanPlaces, slot.Count))
+	return s.reading(ensemble, ensemble+1)
+}
+
+// awaitMarks is needed because a node answers a survey without waiting for them.
+func (s surveyed) awaitMarks() {
 	ctx, cancel := context.WithDeadline(context.Background(), s.deadline)
 	defer cancel()
-	s.AwaitSpans(ctx) // A survey does not wait for marks.
-	return nil
+	s.AwaitSpans(ctx)
 }
 
 // question returns a call that sends a command to the leader of an ensemble, and then gives done the
@@ -118,10 +126,9 @@ func askAll(cluster surveyed, name string, writes int, arguments []uint64, perEn
 
 // Count implements resp.Upstream. Each ensemble is counted at an instant of its own.
 func (c *caller) Count(arrived time.Time) (total int, err *wire.Error) {
-	err = c.survey(arrived, func(cluster surveyed) *wire.Error {
-		if err := cluster.settle(0, cluster.ensembles); err != nil {
-			return err
-		}
+	everything := func(s surveyed) admission.Footprint { return s.reading(0, s.ensembles) }
+	err = c.survey(arrived, everything, func(cluster surveyed) *wire.Error {
+		cluster.awaitMarks()
 		all := make([]uint64, cluster.ensembles)
 		for i := range all {
 			all[i] = uint64(i)
@@ -138,7 +145,7 @@ func (c *caller) Count(arrived time.Time) (total int, err *wire.Error) {
 // Flush implements resp.Upstream. All its steps are one write to the fence.
 func (c *caller) Flush(arrived time.Time) *wire.Error {
 	g := c.gateway
-	return c.survey(arrived, func(cluster surveyed) *wire.Error {
+	return c.survey(arrived, readsNothing, func(cluster surveyed) *wire.Error {
 		if err := cluster.checkFlushable(); err != nil {
 			return err
 		}
@@ -174,10 +181,13 @@ func (s surveyed) checkFlushable() *wire.Error {
 // Scan implements resp.Upstream. Its cursors are the nodes' own, and good on any gateway.
 func (c *caller) Scan(arrived time.Time, cursor uint64, count, wanted int, options command.Args) (uint64, [][]byte, *wire.Error) {
 	var keys [][]byte
-	err := c.survey(arrived, func(cluster surveyed) *wire.Error {
-		began, end := time.Now(), uint64(0)
-		cursor, end = resp.ScanSpan(cursor, wanted, cluster.ensembles)
-		slots := map[int]bool{}
+	var end uint64
+	first := func(s surveyed) admission.Footprint {
+		cursor, end = resp.ScanSpan(cursor, wanted, s.ensembles)
+		return s.scanning(cursor)
+	}
+	err := c.survey(arrived, first, func(cluster surveyed) *wire.Error {
+		began, slots := time.Now(), map[int]bool{}
 		for cursor < end {
 			next, found, err := scanEnsemble(cluster, cursor, options)
 			if err != nil {
@@ -190,7 +200,7 @@ func (c *caller) Scan(arrived time.Time, cursor uint64, count, wanted int, optio
 			}
 			// Libraries pass each page to MGET or DEL, so it should not have more slots than those take.
 			mayOverflow := len(slots) > 0 && len(slots)+slot.Count/cluster.ensembles >= basket.MaxSlots
-			if len(keys) >= count || mayOverflow || time.Since(began) > scanFor {
+			if cursor >= end || len(keys) >= count || mayOverflow || time.Since(began) > scanFor || !c.passFence(cluster.scanning(cursor), began.Add(scanFor)) {
 				break
 			}
 		}
@@ -204,10 +214,7 @@ func (c *caller) Scan(arrived time.Time, cursor uint64, count, wanted int, optio
 
 // scanEnsemble takes one step of a SCAN, within the cursor's ensemble.
 func scanEnsemble(cluster surveyed, cursor uint64, options command.Args) (next uint64, keys [][]byte, err *wire.Error) {
-	ensemble := int(cursor / resp.ScanPlaces)
-	if err := cluster.settle(ensemble, ensemble+1); err != nil {
-		return 0, nil, err
-	}
+	cluster.awaitMarks()
 	var page []any
 	ended := make(chan *wire.Error, 1)
 	args := append(command.Args{[]byte("TUTTI.SCAN"), strconv.AppendUint(nil, cursor, 10)}, options...)

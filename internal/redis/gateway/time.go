@@ -12,7 +12,7 @@ import (
 
 // TimeOfDay implements resp.Upstream. It asks a node.
 func (c *caller) TimeOfDay(arrived time.Time) (now kv.Wall, failure *wire.Error) {
-	failure = c.survey(arrived, func(cluster surveyed) *wire.Error {
+	failure = c.survey(arrived, readsNothing, func(cluster surveyed) *wire.Error {
 		ctx, cancel := context.WithDeadline(context.Background(), cluster.deadline)
 		defer cancel()
 		reply, err := cluster.Do(ctx, "TIME")

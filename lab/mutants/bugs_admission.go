@@ -26,7 +26,7 @@ var admissionBugs = []mutant{
 		[]edit{{"protocol/admission", "q.presentAt < a.Now {", "q.presentAt == 0 {"}}},
 	{"fence-frees-by-an-old-roll-call", "a wait for a caller who has hung up ends because that caller was once there",
 		[]edit{{"protocol/admission", "q.presentAt <= e.at)", "q.presentAt == 0)"}}},
-	{"fence-uses-up-time", "a command fails because it has waited for a pipeline that was being served",
+	{"fence-uses-up-time", "a command loses time by waiting for a write that was being served",
 		[]edit{{"protocol/admission", "t.answered = max(t.answered, q.answered)", ""}}},
 	{"fence-forgets-a-recalled-write", "a command passes a write that is on its way for the second time",
 		[]edit{{"protocol/admission", "t.launched = false", ""}}},

@@ -187,6 +187,7 @@ func (g *gateway) awaitFence(c *convoy) {
 	_, begins := g.fence.Await(first.ticket, func() {
 		g.require(!woken, "%v is woken twice", first)
 		woken, c.answered = true, max(c.answered, first.ticket.Answered().Sub(g.instant(0)))
+		g.checkTime(first, c.answered)
 		g.advance(c)
 	})
 	if begins {

@@ -163,3 +163,12 @@ func (g *gateway) checkWaits() {
 		}), "%v is held up by writes that are not being sent", p)
 	}
 }
+
+// checkTime is for a command that has passed the fence, and whose time counts from the given one.
+func (g *gateway) checkTime(p *piped, from time.Duration) {
+	for _, w := range g.commands {
+		if w.over && w.told == admission.Answered && w.launchedAt < p.enteredAt && w.ended > max(from, p.entered) && g.trouble == 0 {
+			g.require(len(namedByBoth(p, w)) == 0, "%v has lost time by waiting for %v, which was served", p, w)
+		}
+	}
+}

@@ -20,3 +20,6 @@ Without the 128 bytes, a cluster full of holds whose confirms all grew by 256 by
 **Cost.** A hold counts 576 bytes more than a sold seat, where it counted 384. So a node has room for about a quarter fewer holds.
 
 **What remains.** A reply that is far longer than its hold has paid for, such as a script's, is growth. It is refused on an overfull cluster, or at the five eighths. So is a basket across slots that also makes a new hold, from a client that may make none.
+
+**What the fix broke.** An independent test had fans change seats, with a `DEL` and a new hold in one `CAS.DO`. The replies reached 51 MiB under a limit of 16, and nothing was refused. The ended hold counted as payment although the new one took the same room, and the number of holds never rose. Now a write pays only what it frees in all, and a client in debt is refused any new hold unless the write leaves fewer. `sim.TestChangesOfSeatSaveOnlySoManyReplies` shows it.
+A leader goes by the replies on its own node. So a client that keeps all its request keys on other nodes is stopped only by the home's bound of five eighths, or 16 MiB if that is more.

@@ -108,3 +108,17 @@ func TestAHoldThatWasMadeOnAFullClusterCanBeConfirmedWithALongerValue(t *testing
 		})
 	}
 }
+
+func TestChangesOfSeatSaveOnlySoManyReplies(t *testing.T) {
+	t.Parallel()
+	for row, spans := range map[string]bool{"{b}": false, "{d}": true} { // Each is in the ensemble of its requests' keys.
+		p := calm(4, 1)
+		p.memoryLimit = 2 << 20
+		onStageWith(t, p, 3, func(s *story, cast []*node) {
+			s.exchange("SET " + row + "0 held PX 99999")
+			for n := 0; s.applies(spans, fmt.Sprintf("%0200d", n), fmt.Sprintf("DEL %s%d SET %s%d held PX 99999", row, n, row, n+1)); n++ {
+				s.require(cast[0].core.Stats().KeyBytes < p.memoryLimit/3, "one client's replies take a third of the room")
+			}
+		})
+	}
+}

@@ -129,8 +129,8 @@ func (b budgeting) takeReserve(need room.Need, tx *kv.Txn) bool {
 	closes, endsHold, paid := elsewhere, elsewhere, int64(0)
 	for _, change := range tx.Changes() {
 		old, _ := p.Keys.Get(change.Key)
-		pays, ends := kv.EndsHold(&old, &change)
-		closes, endsHold, paid = closes || kv.Closes(&old, &change), endsHold || ends, paid+pays
+		closes, endsHold = closes || kv.Closes(&old, &change), endsHold || kv.EndsHold(&old, &change)
+		paid += kv.Frees(&old, &change)
 	}
 	shares := &env.Budgets.shares[room.Reserve]
 	if endsHold && (need.Bytes <= max(paid, briefReply) || !env.AnyFull || p.quorumBelow(room.Overfull)) {
@@ -139,9 +139,9 @@ func (b budgeting) takeReserve(need room.Need, tx *kv.Txn) bool {
 	return closes && shares.Take(env.Now, &env.Budget, room.Reserve, need)
 }
 
-// addsHolds reports whether a write would leave more holds than there are.
+// addsHolds reports whether a write would make a hold, and leave no fewer than there are. Only such writes can go on for ever.
 func addsHolds(keys *kv.Table, changes []kv.Entry) bool {
-	added := 0
+	added, ended := 0, 0
 	for _, change := range changes {
 		old, _ := keys.Get(change.Key)
 		switch old, change, counts := kv.Weighed(old, change); {
@@ -149,8 +149,8 @@ func addsHolds(keys *kv.Table, changes []kv.Entry) bool {
 		case change.IsHold():
 			added++
 		default:
-			added--
+			ended++
 		}
 	}
-	return added > 0
+	return added > 0 && added >= ended
 }

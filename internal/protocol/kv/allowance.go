@@ -40,16 +40,17 @@ func (e *Entry) IsHold() bool {
 	return e.Expiry != 0 && !e.Deletes() && (e.Kind == Plain || e.form() == claimForm)
 }
 
-// EndsHold reports whether a change confirms or releases a hold, and for how large a Charge that makes room.
-func EndsHold(old, change *Entry) (pays int64, ends bool) {
-	if !old.IsHold() || !Closes(old, change) {
-		return 0, false
+// EndsHold reports whether a change confirms or releases a hold.
+func EndsHold(old, change *Entry) bool { return old.IsHold() && Closes(old, change) }
+
+// Frees returns for how large a Charge a change of a client's key or claim makes room. That is negative if it takes room.
+func Frees(old, change *Entry) int64 { return old.weight() - change.weight() }
+
+func (e *Entry) weight() int64 {
+	if e.Deletes() || e.Kind != Plain && e.form() != claimForm {
+		return 0
 	}
-	pays = charge(len(old.Key)+old.HoldAllowance(), len(old.Value))
-	if !change.Deletes() {
-		pays -= charge(len(change.Key), len(change.Value))
-	}
-	return max(pays, 0), true
+	return charge(len(e.Key)+e.HoldAllowance(), len(e.Value))
 }
 
 // ConfirmsUnreserved reports whether a change confirms a hold for which nothing is reserved, with no longer a value than the

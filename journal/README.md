@@ -153,10 +153,12 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W74](w74-other-keys-of-a-slot.md) | a command passed a hung-up caller's write of other keys |
 | [W81](w81-replies-that-outlive-a-loss.md) | a resent basket was told that it had a seat which had been lost |
 | [W82](w82-requests-that-lapse.md) | a request outlived the command that had sent it |
+| [W83](w83-views-before-the-census.md) | a survivor showed an older view during a recovery |
 | [W84](w84-ok-to-stop-between-lists.md) | `ok-to-stop` ignored the lists in the middle of a move |
 | [W85](w85-backup-of-closed-slots.md) | a backup of closed slots passed for a complete one |
 | [W86](w86-resolve-hides-timers.md) | `tutti resolve` showed a confirm as no change |
 | [W87](w87-write-behind-reads.md) | a write behind reads survived a long pause |
+| [S7, L29 and L35](s07-l29-l35-left-open.md) | why the first election and short lists stay as they are (open) |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
 | [S26](s26-others-replies.md) | one user's saved replies were held against the others (partly open) |
 | [S27](s27-overwrites-wedge-a-disk.md) | overwrites used the last block of a full disk (partly open) |
@@ -182,11 +184,17 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
 | [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |
 | [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (open only beside 0.3.0) |
+| [S55](s55-new-pools-starve-subscribers.md) | baskets that made pools starved subscribers |
 | [S60](s60-logins-that-are-always-late.md) | a gateway's queue of logins never recovered |
 | [S62](s62-foundings-that-grew.md) | a founding waited for more nodes than the cluster had |
 | [S66](s66-steady-reader.md) | a caller that read steadily was refused |
 | [S67](s67-scripts-stall-a-slot.md) | one client's scripts stopped a sale in their slot |
 | [S68](s68-dead-ensemble-at-the-fence.md) | a dead ensemble stalled sound slots at a gateway |
+| [S69](s69-placing-on-slow-disks.md) | one subscriber stopped sales on very slow disks |
+| [S75](s75-wide-writes.md) | wide writes froze a gateway |
+| [S76](s76-healing-put-off.md) | each change of the root's leader put healing off |
+| [S77](s77-stuck-leaders-in-overload.md) | a leader that could not commit stayed throughout an overload |
+| [S78](s78-surveys-at-the-fence.md) | a bulk load had `SCAN` and `DBSIZE` refused |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
 | [R30](r30-no-page-for-a-dead-cell.md) | nothing paged when a whole cell was dead |
@@ -230,12 +238,15 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L32](l32-a-frozen-leader-and-a-cut.md) | a frozen leader held up a follower (partly open) |
 | [L37](l37-memory-beyond-the-limit.md) | a node could outgrow its memory limit (partly open) |
 | [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |
+| [L74, L75 and L80](l74-late-holds-passed.md) | the checks let holds end late, and excused too much after a disaster |
 | [L76](l76-commit-by-the-view-before.md) | the simulator accepted a commit by the view before |
+| [L77 to L86](l77-loosened-tests.md) | a second look at tests that were changed |
 | [L83](l83-no-ballast-at-all.md) | with no ballast at all, overwrites took the room for elections |
 | [X7](x07-smart-by-one-command.md) | one TUTTI command made a stock client's connection smart |
 | [X8, X9 and X15](x08-rollouts-beside-dead-pods.md) | a rollout on Kubernetes did not wait for dead pods, nor an application for its sidecar |
 | [X10 and X11](x10-deployments.md) | two wrong assumptions of the deployments |
 | [X12 and X14](x12-exit-statuses-of-disks.md) | exit statuses, the ballast off Linux, and three small faults of a start |
+| [A18](a18-a-dead-cell-not-recorded.md) | a cell that died as a whole was not recorded as down |
 | [A20](a20-a-round-trip-that-grows.md) | a round trip that grows is taken for a queue (open) |
 
 ## The bugs of 47501fc

@@ -173,7 +173,6 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.env = ensemble.Env{Step: &c.whole.Step, Host: &ensemble.Host{
 		Self: cfg.Self, Boot: cfg.Boot, Clock: cfg.Clock.Now, RoughTime: c.roughTime,
 		Lost:         image.lost,
-		LastLoss:     state.Name().Generation,
 		Leases:       lease.NewView(state.Cluster.Lease, now),
 		Margin:       int64(min(cmp.Or(cfg.BacklogBytes, leastMargin), leastMargin)),
 		ResumeAfter:  state.Cluster.ResumeAfter,
@@ -183,6 +182,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		InUse:        cfg.Gate.InUse,
 		Budgets:      new(ensemble.Budgets),
 	}}
+	c.env.LastLoss.Store(state.Name().Generation)
 	c.ledger.start(c, now)
 	for _, outlet := range cfg.Lanes {
 		c.lanes = append(c.lanes, newLane(c, outlet))

@@ -38,7 +38,7 @@ func (e *effects) Learned(news []meta.Record) {
 	c.cfg.Gate.UseIfStamped(c.gossip.State().Cluster.Version)
 	c.state.Store(c.gossip.State())
 	c.env.ResumeAfter = c.Meta().Cluster.ResumeAfter
-	c.env.LastLoss = c.Meta().Name().Generation
+	c.env.LastLoss.Store(c.Meta().Name().Generation)
 	c.routes.Store(nil)
 	c.cfg.Log.Debug("learned", "revision", c.Meta().Revision, "records", len(news))
 	for _, rec := range news {

@@ -1,6 +1,7 @@
 package ensemble
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/invariant"
@@ -128,8 +129,8 @@ type Host struct {
 	shortages map[quorum.NodeID]shortage
 	// Lost lists the nodes whose disks are gone for good.
 	Lost quorum.List
-	// LastLoss is the generation of the cluster's name.
-	LastLoss uint32
+	// LastLoss is the generation of the cluster's name. Reads use it under only their ensemble's lock.
+	LastLoss atomic.Uint32
 	// ResumeAfter is meta.Cluster.ResumeAfter.
 	ResumeAfter time.Duration
 	// Still is zero except while the node takes part in a cut.

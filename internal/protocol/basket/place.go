@@ -17,7 +17,9 @@ import (
 const PlaceCommand = "tutti.place"
 
 // AskForPlace is for the vote of a prepare that has marked its keys. Such a vote has no other use for its Stamps.
-func (v *Vote) AskForPlace(syncTime time.Duration) { v.Stamps = codec.AppendUint(nil, uint64(syncTime)) }
+func (v *Vote) AskForPlace(syncTime time.Duration) {
+	v.Stamps = codec.AppendUint(nil, uint64(syncTime))
+}
 
 func (v *Vote) asksForPlace() bool { return len(v.Stamps) > 0 }
 

@@ -122,3 +122,21 @@ func TestChangesOfSeatSaveOnlySoManyReplies(t *testing.T) {
 		})
 	}
 }
+
+func TestTheRepliesOfManyClientsLeaveRoomForKeys(t *testing.T) {
+	t.Parallel()
+	p := calm(4, 1)
+	p.memoryLimit = 2 << 20
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		done := func(client uint32, line string) bool {
+			return s.hear(s.utter(kv.Pass{Client: client}, wordsOf(line))).outcome == kv.Done
+		}
+		for client := uint32(1); client <= 6; client++ {
+			for n := 0; done(client, "SET b held PX 99999"); n++ {
+				s.require(done(client, fmt.Sprintf("CAS.DO {b}%d:%0900d KEEP 3600000 DEL b", client, n)), "a hold cannot be released")
+			}
+		}
+		s.require(cast[0].core.Stats().KeyBytes < p.memoryLimit*2/3, "replies take two thirds of the room")
+		s.require(done(7, "SET b held PX 99999"), "a client without replies is refused a hold")
+	})
+}

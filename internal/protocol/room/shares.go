@@ -95,10 +95,16 @@ func (s *Shares) Standing(now mono.Time, b *Budget, need Need) Standing {
 	switch held, fits := s.weigh(now, b, Reserve, need); {
 	case fits:
 		return WithinShare
-	case held <= debtFrom*b.Limit(Reserve):
+	case held <= mayOwe(b):
 		return ShareSpent
 	}
 	return InDebt
+}
+
+// mayOwe shrinks as the Reserve is overdrawn, so that all clients together are stopped at about twice as much as one alone.
+func mayOwe(b *Budget) int64 {
+	alone := debtFrom * b.Limit(Reserve)
+	return min(alone, max(2*alone-b.Used[Reserve], alone/256))
 }
 
 // weigh returns what a need's client holds, and whether the need is within its share.

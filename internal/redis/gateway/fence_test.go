@@ -178,19 +178,24 @@ func TestNoCommandWaitsForAWriteOfOtherKeys(t *testing.T) {
 
 func TestAWriteThatCannotBeSentIsPassedAndNotRefused(t *testing.T) {
 	large := strings.Repeat("l", 1<<20)
-	// The second is sent at once, and is turned down for want of room for its reply.
-	for write, reply := range map[string]string{"SET {k}2 late": "OK", "GETSET other late": large} {
-		t.Run("its caller takes no replies before "+write, func(t *testing.T) {
+	for _, test := range []struct {
+		name, key      string
+		write, replies []string
+	}{
+		{"it is unsent", "{k}2", []string{"SET {k}2 late"}, []string{"OK"}},
+		// This reply is larger than any backlog, so the write is sent again only once all earlier replies have been taken.
+		{"it has been turned down", "other", []string{"MULTI", "MGET other other other other", "SET other late", "EXEC"}, []string{"OK", "QUEUED", "QUEUED", "[[l..."}},
+	} {
+		t.Run("its caller takes no replies, and "+test.name, func(t *testing.T) {
 			_, g, c := setUp(t)
-			key := strings.Fields(write)[1]
-			c.send("SET k "+large, "SET "+key+" "+large)
+			c.send("SET k "+large, "SET "+test.key+" "+large)
 			c.expect("OK", "OK")
 			const reads = 30
-			c.send(append(slices.Repeat([]string{"GET k"}, reads), write)...)
-			await(t, "the write has been taken in", func() bool { return g.fences(key) })
-			call(t, g).script("EXISTS " + key + " => 1")
-			c.expect(append(slices.Repeat([]string{large}, reads), reply)...)
-			c.script("GET " + key + " => late")
+			c.send(append(slices.Repeat([]string{"GET k"}, reads), test.write...)...)
+			await(t, "the write has been taken in", func() bool { return g.fences(test.key) })
+			call(t, g).script("GET " + test.key + " => " + large)
+			c.expect(append(slices.Repeat([]string{large}, reads), test.replies...)...)
+			c.script("GET " + test.key + " => late")
 		})
 	}
 	t.Run("another of its slots is down", func(t *testing.T) {

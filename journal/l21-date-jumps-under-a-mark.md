@@ -4,6 +4,12 @@ A review of the journal found it. A request across slots must take effect before
 
 The first idea was to take 500 ms off the vote, which is twice the error of a node's time. That would refuse every confirm in a hold's last half second, and not cover a correction of the fleet's clocks.
 
-Instead the horizon stays before the date of every marked key (`Table.EndsUpTo`). A command that meets a later date which is due waits for the settling, and so does the sweep. So the key's ensemble has not reached that date when the request takes effect, whatever any clock does. Other ensembles may have, as they may without any request.
+Instead the horizon stays before the date of every marked key (`Basis.EndsUpTo`). A command that meets a later date which is due waits for the settling, and so does the sweep. So the key's ensemble has not reached that date when the request takes effect, whatever any clock does. Other ensembles may have, as they may without any request.
 
-It costs nothing until a marked key's date is due. If that mark is stuck, the ensemble's later dates wait with it.
+## Two faults of that fix
+
+A review suspected both, and the simulator showed them.
+
+**A stuck mark kept every later date of its ensemble from ending,** so reads of those keys failed for as long as the outage elsewhere lasted. But a request can take effect only within the duration of its vote, and within its ticket. The leader now notes that time, and lets the horizon pass afterwards (`kv/dates.go`). Without a jump, other keys wait for at most 50 ms. A new leader does not know the votes, and waits 11 s. `TestAStuckMarkWithADateKeepsNoOtherDateFromEnding` shows it.
+
+**A script's draft did not notice that a key was held back.** One that is applied reads its keys again, and so waited. But a run on a frozen copy is not checked, and showed the key after its date. The draft is now blocked too. The first test above tries both.

@@ -135,6 +135,14 @@ func TestAJumpOfTheClocksEndsNoHalfOfAHoldThatARequestHasFoundHeld(t *testing.T)
 		s.await("the time jumps", func() bool { return microseconds(s.leader(0).core.TimeOfDay()-s.timeOfDay()) > time.Minute })
 		s.pass(1600 * time.Millisecond) // A sweep would be due.
 		read := s.exchange("EXISTS {b}2")
+		var frozen kv.Basis
+		var draft kv.Draft
+		peek := func(op kv.Op) { s.leader(0).core.Read(0, new(kv.Txn), op) }
+		peek(opFunc(func(tx *kv.Txn) { frozen = tx.Freeze() }))
+		s.require(!readsFrozen(frozen, "{b}2"), "a script reads the other key from a frozen copy")
+		draft.Start(peek)
+		draft.Get([]byte("{b}2"))
+		peek(opFunc(func(tx *kv.Txn) { s.require(!draft.ApplyTo(tx) || tx.Blocked(), "a script reads the other key") }))
 		finish(stepsInAll)
 		result, _, known := c.Outcome()
 		s.require(known && result.Applied(), "the story needs the request to commit")

@@ -112,7 +112,8 @@ func (x *expiring) nextSweep() mono.Time {
 		return mono.Never
 	}
 	const minute = 60_000_000
-	now := p.Keys.EndsUpTo(p.times(env.Instant))
+	basis := l.basis(env.Instant)
+	now := basis.EndsUpTo()
 	wait := min(int64(x.nextExpiry.Elapsed-now.Elapsed), minute)
 	if now.Wall != 0 {
 		wait = min(wait, int64(x.nextExpiry.Wall-now.Wall))
@@ -169,7 +170,7 @@ func (x *expiring) sweep(allowed int) (work int) {
 		work++
 	}
 	for complete := false; !complete && work < allowed; complete = x.cursor == 0 {
-		x.cursor = p.Keys.Expired(p.Keys.EndsUpTo(basis.Now), x.cursor, collect)
+		x.cursor = p.Keys.Expired(basis.EndsUpTo(), x.cursor, collect)
 		work += searchWork
 	}
 	if len(ending)+len(ended) > 0 && p.afford(savedSize(ending)+savedSize(ended), true) == kv.Done {

@@ -13,6 +13,7 @@ import (
 type marks struct {
 	lead  *leadership
 	queue kv.Queue
+	dates kv.MarkedDates
 	waitingRoom
 
 	parts, commits unsettled
@@ -43,6 +44,7 @@ func inheritMarks(l *leadership) *marks {
 	}
 	m := newMarks(l)
 	m.searching, m.inherited = true, l.peer.Mark.Seq
+	m.dates.Inherit(&l.peer.Keys, l.peer.times(l.peer.env.Instant))
 	return m
 }
 
@@ -57,6 +59,13 @@ func (m *marks) queueOrNil() *kv.Queue {
 	return &m.queue
 }
 
+func (m *marks) datesReleased() kv.Wall {
+	if m == nil {
+		return 0
+	}
+	return m.dates.Released
+}
+
 func (l *leadership) needMarks() *marks {
 	if l.marks == nil {
 		l.marks = newMarks(l)
@@ -66,8 +75,9 @@ func (l *leadership) needMarks() *marks {
 
 // noteMarks follows a request's write, if the keys have Marked entries before it or after.
 func (l *leadership) noteMarks(changes []kv.Entry) {
-	m := l.needMarks()
+	m, now := l.needMarks(), l.peer.times(l.peer.env.Instant)
 	for i := range changes {
+		m.dates.Note(&changes[i], &l.peer.Keys, now)
 		if change := &changes[i]; change.IsUnsettled() {
 			list := m.listOf(change)
 			list.entries = append(list.entries, unsettledEntry{name: change.Key, seq: change.Version})
@@ -108,6 +118,7 @@ func (m *marks) tick() mono.Time {
 		if len(m.overdue) > 0 {
 			p.env.Notify(p.id, Overdue)
 		}
+		m.dates.Review(&p.Keys, p.times(p.env.Instant))
 		m.queue.SyncTime = p.env.SyncTime(p.env.Self)
 		m.queue.Review(now, patienceWithMarks(p.env), l.committed, &p.Keys, m.parts.stuck(p))
 	}

@@ -80,7 +80,7 @@ func (p *Peer) Read(at Instant, tx *kv.Txn, op kv.Op) bool {
 	if !tx.Valid() || tx.Queues() || len(tx.Changes()) > 0 || tx.Depends() > p.lead.committed {
 		return false
 	}
-	if tx.ReadsEverything() && p.lead.marks.hidesBy(p.Mark.Seq) {
+	if tx.PassedMark() != 0 || tx.ReadsEverything() && p.lead.marks.hidesBy(p.Mark.Seq) {
 		return false
 	}
 	if m := p.lead.marks; m != nil && !m.holdsBack(&tx.Pass) {
@@ -137,7 +137,7 @@ func (l *leadership) basis(at Instant) kv.Basis {
 	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Deletes: &l.expiry.deletes, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
 		Next: p.Mark.Seq + 1, Now: p.times(at), Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon,
 		Generation: p.View.Generation, Queue: l.marks.queueOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize,
-		Audience: l.audience(), LastLoss: p.env.LastLoss.Load()}
+		DatesReleased: l.marks.datesReleased(), Audience: l.audience(), LastLoss: p.env.LastLoss.Load()}
 }
 
 // start runs or refuses a request, or reports that it must stay parked.

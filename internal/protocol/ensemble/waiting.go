@@ -55,7 +55,7 @@ func (l *leadership) marksBlock(w *waiter, tx *kv.Txn) bool {
 	if !w.inLine {
 		w.cameAt = m.lead.peer.Mark.Seq
 	}
-	return tx.Blocked() || tx.ReadsEverything() && m.hidesBy(w.cameAt)
+	return tx.Blocked() || tx.PassedMark() != 0 && tx.PassedMark() <= w.cameAt && m.hidesBy(w.cameAt) || tx.ReadsEverything() && m.hidesBy(w.cameAt)
 }
 
 // hold refuses a request that is blocked, or starts a line with it. It reports false if that is first in a line already.

@@ -89,6 +89,9 @@ func (d *draftFetch) Run(tx *Txn) {
 	if e, present := tx.load(wanted.Key); present {
 		*wanted = e
 	}
+	if tx.blocked {
+		d.block(nil, 0) // The key is due, but may not end yet.
+	}
 	d.sawLater = d.sawLater || (*Draft)(d).changedSinceStart(&tx.basis, wanted.Key)
 	d.led, tx.errand = true, peeks
 }
@@ -122,9 +125,8 @@ func (d *Draft) ApplyTo(tx *Txn) bool {
 		tx.errand, tx.needs = runsAgain, d.needs // Otherwise the next draft would be blocked too.
 		return false
 	}
-	if d.blocked {
-		tx.block(d.obstacle, writing)
-		tx.needs = append(tx.needs, d.needs...)
+	for _, n := range d.needs {
+		tx.block(n.key, n.shuns)
 	}
 	if tx.depends, tx.urgency = max(tx.depends, d.depends), d.urgency; d.advances {
 		tx.advance()

@@ -88,7 +88,7 @@ const (
 // It keeps the earlier cutoffs that went further on either clock. So there is more than one only
 // while the time of day is unknown, or for as long as a clock takes to make up for a step back.
 func (b *Basis) Advance() Entry {
-	now := b.Keys.EndsUpTo(b.Now)
+	now := b.EndsUpTo()
 	value := codec.AppendUint(codec.AppendInt(make([]byte, 0, 32), now.Wall), b.Next)
 	value = codec.AppendUint(append(value, forBothClocks), uint64(b.Now.Elapsed))
 	for _, older := range b.Horizon.allCutoffs() {

@@ -44,11 +44,12 @@ func (tx *Txn) Freeze() Basis {
 	s, b := tx.Snapshot(), &tx.basis
 	keys := *b.Keys
 	keys.directory.setPages(s.pages)
+	tx.readsEverything = false // The copy has the marks, which block whoever meets them.
 	if b.Queue.waitsForMarks(tx) {
 		tx.errand = peeks // A run on the copy would be blocked, so the request is not done.
 	}
 	return Basis{Keys: &keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now,
-		Horizon: s.horizon, CommittedHorizon: s.horizon}
+		Horizon: s.horizon, CommittedHorizon: s.horizon, DatesReleased: b.DatesReleased}
 }
 
 // readEverything makes the result wait for every write so far, and returns the horizon that goes

@@ -37,6 +37,8 @@ type Basis struct {
 	Now Times
 	// Horizon is the one in Keys, and CommittedHorizon the last that is committed.
 	Horizon, CommittedHorizon *Horizon
+	// DatesReleased is the date up to which marked keys no longer hold the horizon back.
+	DatesReleased Wall
 	// Queue is nil unless the keys have lately had marks.
 	Queue *Queue
 	// Audience is nil unless somebody listens.
@@ -95,6 +97,7 @@ type findings struct {
 	needsWall       bool
 	advances        bool
 	readsEverything bool
+	passedMark      Seq
 	// showedClock is set if the result may tell when the transaction began.
 	showedClock bool
 	// madeRecords is set once a change has been of another kind than Plain.
@@ -179,7 +182,7 @@ func (tx *Txn) ended(e Entry) bool {
 	case b.CommittedHorizon.Ends(e):
 	case b.Horizon.Ends(e):
 		tx.depends = max(tx.depends, b.Horizon.Seq)
-	case b.Now.Reaches(e.Expiry.Due()) && !b.Keys.EndsUpTo(b.Now).Reaches(e.Expiry.Due()):
+	case b.holdsBack(e.Expiry):
 		tx.block(nil, 0)
 		return false
 	case b.Now.Reaches(e.Expiry.Due()):
@@ -197,22 +200,6 @@ func (tx *Txn) advance() {
 		tx.change(tx.basis.Advance())
 	}
 	tx.advances = true
-}
-
-// Scan is Table.Scan over the keys that are present, without this transaction's own changes. Keys
-// that have ended count towards the limit; left is what remains of it. The result waits for every
-// write so far.
-func (tx *Txn) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
-	tx.depends, tx.readsEverything = tx.basis.Next-1, true
-	left = limit
-	next = tx.basis.Keys.Scan(cursor, limit, func(e Entry) {
-		left--
-		present := e.Expiry == 0 || !tx.ended(e)
-		if e, shown := e.Shown(); present && shown {
-			visit(e)
-		}
-	})
-	return next, left
 }
 
 // Stamp returns a number that differs between two transactions if the key was written

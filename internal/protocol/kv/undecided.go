@@ -56,12 +56,3 @@ func (u *undecided) count(sign int, e Entry) {
 // HasParts reports whether any key is marked. The keys as they are Shown may then be a state that never held, since the
 // request may have taken effect before the latest writes, and a marked key does not end with the others of its timer.
 func (t *Table) HasParts() bool { return t.undecided.parts > 0 }
-
-// EndsUpTo returns how far the horizon may advance, when the clocks show now. It stays before the date of every marked
-// key. A request must take effect before its keys end, but its home can measure only a duration, and the time of day may jump.
-func (t *Table) EndsUpTo(now Times) Times {
-	if t != nil && len(t.undecided.dates) > 0 { // A draft has no table.
-		now.Wall = min(now.Wall, t.undecided.dates[0]-1)
-	}
-	return now
-}

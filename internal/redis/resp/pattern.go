@@ -54,15 +54,19 @@ func matchByte(pattern []byte, c byte) (rest []byte, ok bool) {
 
 // slotOfPattern finds a slot if the pattern has a whole hash tag before its first wildcard.
 func slotOfPattern(pattern []byte) int {
-	var literal []byte
+	if found, tagged := slot.OfTagged(startOfPattern(pattern)); len(tagged) > 0 {
+		return found
+	}
+	return command.NoSlot
+}
+
+// startOfPattern returns how every key that matches begins.
+func startOfPattern(pattern []byte) (literal []byte) {
 	for ; len(pattern) > 0 && !bytes.ContainsAny(pattern[:1], "*?["); pattern = pattern[1:] {
 		if pattern[0] == '\\' && len(pattern) > 1 {
 			pattern = pattern[1:]
 		}
 		literal = append(literal, pattern[0])
 	}
-	if found, tagged := slot.OfTagged(literal); len(tagged) > 0 {
-		return found
-	}
-	return command.NoSlot
+	return literal
 }

@@ -259,7 +259,7 @@ func (l *local) scanEnsemble(args command.Args) *wire.Error {
 	var next int
 	err = l.surveyOne(cursor/ScanPlaces, func(tx *kv.Txn) {
 		keys = keys[:0]
-		next, _ = tx.Scan(int(cursor%ScanPlaces), o.count, func(e kv.Entry) { keys = append(keys, e.Key) })
+		next, _ = o.names(tx, c).Scan(int(cursor%ScanPlaces), o.count, func(e kv.Entry) { keys = append(keys, e.Key) })
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"sync"
@@ -66,7 +67,7 @@ func (r *reader) survey(ensembles int, surveys ...*survey) (waited bool, err *wi
 	}
 	finished.Wait()
 	for _, s := range surveys {
-		if s.outcome == kv.Closed || s.outcome == kv.Renamed {
+		if s.outcome == kv.Closed || s.outcome == kv.Renamed || s.outcome == kv.Undecided {
 			return true, failures[s.outcome]
 		}
 		if s.outcome != kv.Done {
@@ -119,7 +120,8 @@ func (l *local) writeCount(censuses ...kv.Census) *wire.Error {
 
 type scanOptions struct {
 	pattern []byte
-	slot    int // of every key that the pattern matches, or command.NoSlot
+	literal []byte // how every key that it matches begins
+	slot    int    // of every key that the pattern matches, or command.NoSlot
 	count   int
 	none    bool // the client wants a type that no key has
 }
@@ -147,7 +149,7 @@ func parseScanOptions(args command.Args) (scanOptions, *wire.Error) {
 		}
 	}
 	o.count = min(o.count, maxScanMatching/max(len(o.pattern), 1))
-	o.slot = slotOfPattern(o.pattern)
+	o.literal, o.slot = startOfPattern(o.pattern), slotOfPattern(o.pattern)
 	return o, nil
 }
 
@@ -162,6 +164,13 @@ func parseScan(args command.Args) (uint64, scanOptions, *wire.Error) {
 
 // price is that of finding the keys.
 func (o scanOptions) price() time.Duration { return priceOfArgs(o.count) }
+
+// names returns a view that waits for no mark of a key which is plainly not wanted.
+func (o scanOptions) names(tx *kv.Txn, c *conn) kv.Names {
+	return kv.Names{Txn: tx, Wanted: func(key []byte) bool {
+		return !o.none && bytes.HasPrefix(key, o.literal) && c.identity.prefixes.Cover(key)
+	}}
+}
 
 // writeMatching writes a SCAN's reply, with the keys that match. It is charged for its time.
 func (l *local) writeMatching(cursor uint64, keys [][]byte, o scanOptions) *wire.Error {
@@ -249,7 +258,7 @@ func (l *local) scan(cursor uint64, o scanOptions, _ command.Args) (err *wire.Er
 			limit, earlier := left, len(keys)
 			read := func(tx *kv.Txn) {
 				keys = keys[:earlier]
-				next, left = tx.Scan(int(cursor%ScanPlaces), limit, func(e kv.Entry) { keys = append(keys, e.Key) })
+				next, left = o.names(tx, c).Scan(int(cursor%ScanPlaces), limit, func(e kv.Entry) { keys = append(keys, e.Key) })
 			}
 			waited, err = l.survey(len(routes.Leaders), &survey{ensemble: int(ensemble), read: read})
 			if err != nil {

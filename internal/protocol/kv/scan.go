@@ -1,0 +1,65 @@
+package kv
+
+import "cmp"
+
+// Names is a transaction's view of which keys there are.
+type Names struct {
+	*Txn
+	// Wanted, unless nil, is false for keys that the caller will leave out. It is asked under a lock, but only of few.
+	Wanted func(key []byte) bool
+}
+
+// Scan is Names.Scan for a caller that wants every key.
+func (tx *Txn) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
+	return Names{Txn: tx}.Scan(cursor, limit, visit)
+}
+
+// Scan is Table.Scan over the keys that are present, without this transaction's own changes. Keys
+// that have ended count towards the limit; left is what remains of it. The result waits for every
+// write so far. A marked key is visited as it was.
+func (ns Names) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
+	tx := ns.Txn
+	tx.depends, left = tx.basis.Next-1, limit
+	next = tx.basis.Keys.Scan(cursor, limit, func(e Entry) {
+		left--
+		inDoubt := e.mayComeOrGo(tx)
+		if (inDoubt || tx.basis.holdsBack(e.Expiry)) && ns.Wanted != nil && !ns.Wanted(e.Key) {
+			return
+		}
+		if inDoubt {
+			// Only a written mark is surely as new as its version.
+			since := Seq(1)
+			if e.isMark() && readMark(e).isWritten() {
+				since = e.Version
+			}
+			tx.passedMark = min(cmp.Or(tx.passedMark, since), since)
+		}
+		present := e.Expiry == 0 || !tx.ended(e)
+		if e, shown := e.Shown(); present && shown {
+			visit(e)
+		}
+	})
+	return next, left
+}
+
+// mayComeOrGo reports whether it hangs on an undecided request if the key is present.
+func (e *Entry) mayComeOrGo(tx *Txn) bool {
+	if e.isPool() {
+		var p pool
+		if p.readSums(*e); p.lasting || !p.isUndecided() {
+			return false
+		}
+		p.read(tx, *e)
+		return p.mayBeAbsent()
+	}
+	if !e.isMark() {
+		return false
+	}
+	m := readMark(*e)
+	_, was := m.base.Shown()
+	_, willBe := m.intent.Shown()
+	return m.isWritten() && was != willBe || tx.basis.Now.Reaches(m.due())
+}
+
+// PassedMark returns a seq no later than that of any mark that a Scan has taken as it was, although its key may have come or gone. It is zero if there is none.
+func (f *findings) PassedMark() Seq { return f.passedMark }

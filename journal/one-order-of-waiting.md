@@ -48,7 +48,7 @@ The crowd pays for the turns that its victims now get. With syncs of 1 ms, two g
 - **Any live coordinator renewed its marks.** A seed then kept marks for 1.4 s. A renewal now needs an answer since the last, or a prepare that has begun.
 - **With leaders of 0.3.0, a request let all its marks go too.** Without a queue that is a race, and one hot key fell from 532 requests to 206. With both releases among the leaders, 54 of 116 failed. Keeping the lower slots gave 914, and no failure in 311.
 
-A gateway of 0.3.0 pauses for up to 45 ms wherever it stands in the queue. So until it is upgraded, one hot key serves it at about half the rate.
+An independent test then found [S63](s63-reads-of-guarded-absent-keys.md) and [S64](s64-old-gateways-in-the-queue.md).
 
 ## Checks
 

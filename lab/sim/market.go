@@ -242,13 +242,12 @@ func (m *market) stampede() time.Duration {
 	}
 	m.record(doomed, baskets[0], w.patience(), func(*history.Op) {})
 	began := w.now
-	ops := m.insist(baskets[1:]...)
-	took := w.now - began
-	for _, op := range ops {
+	for _, op := range m.insist(baskets[1:]...) {
 		if i := slices.IndexFunc(op.Keys, func(a history.Access) bool { return a.Blamed }); i >= 0 {
 			w.require(m.insist(workload.Read(op.Keys[i].Key))[0].Keys[0].Saw.Present, "refused a free seat: %v", op)
 		}
 	}
+	took := w.now - began
 	m.dismiss()
 	return took
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 const gatewaysPatience = 1400 * time.Millisecond
@@ -19,27 +21,41 @@ const gatewaysPatience = 1400 * time.Millisecond
 func repeatAll(t *testing.T, syncTime time.Duration, lines []string) {
 	p := calm(4, 1)
 	p.syncTime = syncTime
-	onStageWith(t, p, 3, func(s *story, _ []*node) {
-		s.require(s.exchange("POOL.SET {p} 1000000").outcome == kv.Done, "the story needs a pool")
-		callers := map[bool]*caller{false: {w: s.world}, true: {w: s.world, pass: kv.Pass{Connection: 1, OnlyReads: true}}}
-		sent, open := 0, true
-		var repeat func(line string)
-		repeat = func(line string) {
-			sent++
-			words, onlyReads := strings.CutPrefix(strings.ReplaceAll(line, "#", fmt.Sprint(sent)), "?")
-			callers[onlyReads].do(strings.Fields(words), gatewaysPatience, func(_ any, err error) {
-				if s.require(err == nil, "with syncs of %v, %s gives %v", syncTime, line, err); open {
-					repeat(line)
-				}
-			})
-		}
-		for _, line := range lines {
-			repeat(line)
-		}
-		s.pass(4 * time.Second)
-		open = false
-		s.await("all are answered", func() bool { return callers[false].underWay+callers[true].underWay == 0 })
-	})
+	onStageWith(t, p, 3, func(s *story, _ []*node) { s.repeatAll(lines) })
+}
+
+// repeatOften is repeatAll with several streams of random numbers.
+func repeatOften(t *testing.T, syncTime time.Duration, lines []string) {
+	p := calm(3, 3)
+	p.syncTime = syncTime
+	for trial := range 10 {
+		retell(t, trial, p, func(s *story) {
+			s.settle()
+			s.repeatAll(lines)
+		})
+	}
+}
+
+func (s *story) repeatAll(lines []string) {
+	s.require(s.exchange("POOL.SET {p} 1000000").outcome == kv.Done, "the story needs a pool")
+	callers := map[bool]*caller{false: {w: s.world}, true: {w: s.world, pass: kv.Pass{Connection: 1, OnlyReads: true}}}
+	sent, open := 0, true
+	var repeat func(line string)
+	repeat = func(line string) {
+		sent++
+		words, onlyReads := strings.CutPrefix(strings.ReplaceAll(line, "#", fmt.Sprint(sent)), "?")
+		callers[onlyReads].do(strings.Fields(words), gatewaysPatience, func(_ any, err error) {
+			if s.require(err == nil, "with syncs of %v, %s gives %v", s.syncTime, line, err); open {
+				repeat(line)
+			}
+		})
+	}
+	for _, line := range lines {
+		repeat(line)
+	}
+	s.pass(4 * time.Second)
+	open = false
+	s.await("all are answered", func() bool { return callers[false].underWay+callers[true].underWay == 0 })
 }
 
 // Each of four keys is wanted by requests that need no other and never let up, so the four are never free together.
@@ -78,6 +94,7 @@ func TestAReadOfManyBusySlotsDoesNotWaitForThemOneByOne(t *testing.T) {
 		lines = append(lines, fmt.Sprintf("MSET a%d x b%[1]d x", i))
 	}
 	repeatAll(t, 15*time.Millisecond, lines)
+	repeatOften(t, 15*time.Millisecond, lines)
 }
 
 var takers = slices.Repeat([]string{"CAS.DO r# TAKE {p} {p}# 1"}, 24)
@@ -85,12 +102,12 @@ var takers = slices.Repeat([]string{"CAS.DO r# TAKE {p} {p}# 1"}, 24)
 func TestABasketThatGuardsABusyPoolDoesNotStarve(t *testing.T) {
 	t.Parallel()
 	guards := slices.Repeat([]string{"CAS.DO r# IFEQ {p} 1000000 TAKE {p} {p}# 1"}, 2)
-	repeatAll(t, 15*ms, slices.Concat(takers, guards, []string{"POOL.GET {p}", "POOL.SET {p} 1000000"}))
+	repeatOften(t, 15*ms, slices.Concat(takers, guards, []string{"POOL.GET {p}", "POOL.SET {p} 1000000"}))
 }
 
 func TestNoReadOfABusyPoolStarvesAmongOthers(t *testing.T) {
 	t.Parallel()
-	repeatAll(t, 15*ms, slices.Concat(takers, slices.Repeat([]string{"POOL.GET {p}", "?POOL.GET {p}"}, 8)))
+	repeatOften(t, 15*ms, slices.Concat(takers, slices.Repeat([]string{"POOL.GET {p}", "?POOL.GET {p}"}, 8)))
 }
 
 // Half of its keys are absent, while others are deleted all the time.
@@ -102,7 +119,7 @@ func TestAReadOfManyBusySlotsGetsThroughOnSlowDisks(t *testing.T) {
 			read += fmt.Sprintf(" a%d none%[1]d", i)
 			writes = append(writes, fmt.Sprintf("MSET a%d 1 b%[1]d 1", i), fmt.Sprint("INCR a", i))
 		}
-		repeatAll(t, 40*ms, append(writes, read))
+		repeatOften(t, 40*ms, append(writes, read))
 	}
 }
 
@@ -252,4 +269,53 @@ func TestABasketThatSetsAShortTimerCommitsOnSlowDisks(t *testing.T) {
 			s.require(s.within(time.Minute, func() bool { return c.underWay == 0 }), "request %d never ends", i)
 		}
 	})
+}
+
+func TestConfirmsAndReadsOfASoldOutPoolDoNotWaitBehindItsTakers(t *testing.T) {
+	t.Parallel()
+	sellOut(t)
+}
+
+func TestKnownS65TakesOfAPoolThatIsNeverSurelyEmptyRunOutOfTime(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "S65", sellOut(t))
+}
+
+// sellOut requires confirms and reads to be prompt while a crowd waits at a pool, whose holds end more often than
+// a take can be decided. It returns the first error that a take gets.
+func sellOut(t *testing.T) (failure error) {
+	p := calm(3, 3)
+	p.syncTime = 8 * ms
+	tell(t, p, func(s *story) {
+		s.settle()
+		s.exchange("POOL.SET {p} 520")
+		firstEnds := s.now + 8*time.Second
+		for i := range 520 {
+			s.exchange(fmt.Sprintf("POOL.TAKE {p} {p}old%d 1 PX %d", i, int((firstEnds-s.now)/ms)+5*i+i/500*60_000))
+		}
+		s.pass(firstEnds - s.now)
+		c, sent, open := &caller{w: s.world}, 0, true
+		var take func()
+		take = func() {
+			if sent++; open {
+				c.do(strings.Fields(fmt.Sprintf("CAS.DO r%d TAKE {p} {p}%[1]d 1", sent)), gatewaysPatience, func(_ any, err error) {
+					failure = cmp.Or(failure, err)
+					take()
+				})
+			}
+		}
+		for range 400 {
+			take()
+		}
+		s.pass(300 * ms)
+		for i := 500; i < 520; i++ {
+			for _, line := range []string{"POOL.GET {p}", fmt.Sprintf("CAS.DO c%d PERSIST {p}old%[1]d", i)} {
+				c.do(strings.Fields(line), 150*ms, func(_ any, err error) { s.require(err == nil, "%s gives %v", line, err) })
+				s.pass(30 * ms)
+			}
+		}
+		open = false
+		s.await("all are answered", func() bool { return c.underWay == 0 })
+	})
+	return failure
 }

@@ -3,6 +3,7 @@ package basket
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -98,6 +99,8 @@ type part struct {
 	// clauses are the request's, by index. Its vote is on those that were last sent.
 	clauses, sent []int
 	bytes         int
+	// copied is the most that its marks have held.
+	copied int
 	// verbs has a bit for each Verb among them.
 	verbs uint16
 	// tried is set if it is in the latest round, and marked if it has marks there.
@@ -243,6 +246,9 @@ func (c *Coordinator) sendHome(s Step, d *Decision) {
 func (c *Coordinator) sendPart(s Step) {
 	p := &c.parts[s.part]
 	key, about := c.request.Clauses[p.clauses[0]].Key, Part{Attempt: c.decision.Attempt, Place: p.Place, Insists: c.cannotMark, Age: c.now + s.After}
+	if s.command == PrepareCommand {
+		about.Insists = !c.OnlyReads()
+	}
 	if s.queues {
 		about.Turn = min(longestTurn, c.timeout-about.Age)
 	}
@@ -382,6 +388,9 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 	if fate != Answered {
 		vote = Vote{Busy: true}
 	}
+	if !c.OnlyReads() {
+		c.parts[i].copied, vote.Size = max(c.parts[i].copied, vote.Size), 0
+	}
 	c.parts[i].marked, c.parts[i].unanswered = !vote.Busy && vote.Applied(), fate != Answered
 	if c.hear(&c.parts[i], vote); fate == Unknown {
 		c.release(i, false)
@@ -461,13 +470,26 @@ func (c *Coordinator) letGo(first int, queues bool) {
 	}
 }
 
+// usualCopies is what one command may copy. A request whose marks hold more is served if there is time. If not, it is not
+// told to come again, since it might fail every time.
+const usualCopies = 16 << 20
+
+var errManyCopies = fmt.Errorf("a request across slots copies the values of its keys, and this one ran out of time after over %d bytes; "+
+	"nothing was changed; use fewer keys at a time", usualCopies)
+
 func (c *Coordinator) giveUp() {
-	c.releaseAll()
-	if c.OnlyReads() && c.now < c.timeout {
+	copied := 0
+	for i := range c.parts {
+		copied += c.parts[i].copied
+	}
+	switch c.releaseAll(); {
+	case c.OnlyReads() && c.now < c.timeout:
 		// Its sender may have no right to write, or the cluster no room.
 		c.cannotMark, c.looks = true, 0
 		c.look(0)
-	} else {
+	case copied > usualCopies && c.now > c.timeout/2:
+		c.end(Answered, Result{Error: errManyCopies.Error()})
+	default:
 		c.end(NotApplied, Result{})
 	}
 }

@@ -77,7 +77,7 @@ type Part struct {
 	Place
 	// Room is its share of the request's.
 	Room int
-	// Insists is set in a look that has too often found its keys changed.
+	// Insists is set in a look that has too often found its keys changed. In a prepare, it asks for the Size of the marks.
 	Insists bool
 	// With, once it is committed, has the Numbers of all in its ensemble that may still have to be applied. Until then it has the Errand.
 	With []uint64
@@ -175,6 +175,14 @@ type Result struct {
 // Applied reports whether nothing has failed.
 func (r *Result) Applied() bool { return r.Failed == 0 && r.Error == "" }
 
+// FoundBytes returns the size of the values in Found.
+func (r *Result) FoundBytes() (n int) {
+	for _, f := range r.Found {
+		n += len(f.Value)
+	}
+	return n
+}
+
 // Append encodes r.
 func (r *Result) Append(b []byte) []byte {
 	b = appendNumbers(codec.AppendBytes(codec.AppendUint(b, r.Failed), r.Error), r.Versions)
@@ -202,6 +210,7 @@ type Vote struct {
 	// Stamps differs between two looks if any of the keys was written between them.
 	Stamps []byte
 	// Size is that of the values that it has read. If those exceed the part's Room, they are left out and it is Busy.
+	// For a prepare that Insists, it is that of the values that the marks have copied.
 	Size int
 	// Closes is set if it has marked a key to be deleted, or to lose its timer.
 	Closes bool

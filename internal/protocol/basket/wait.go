@@ -134,7 +134,8 @@ func (c *Coordinator) waitToPrepare() {
 	c.setBack()
 	if !slices.ContainsFunc(c.parts, func(p part) bool { return p.isHeldUp() && p.hasPosition }) {
 		c.prepareAlone(slices.IndexFunc(c.parts, func(p part) bool { return p.isHeldUp() }))
-	} else if c.letGo(0, false); c.now+c.pause() >= c.timeout {
+	} else if c.letGo(0, false); c.now+c.pause() >= c.timeout-c.timeout/8 {
+		// In a long queue, the next is always one whose time is nearly up. If that ran out half-way, it would leave its marks for the cluster to settle.
 		c.giveUp()
 	} else {
 		c.newAttempt(c.pause(), c.mustAsk)

@@ -59,6 +59,7 @@ type sweeping struct {
 	passingAdvanceAt mono.Time
 	// lastSweeps holds the seqs of the latest sweeps, oldest first.
 	lastSweeps [sweepsInFlight]kv.Seq
+	standstill kv.Standstill
 }
 
 // newExpiring takes over a state. Its horizon counts as committed, as its keys do: nothing is
@@ -159,6 +160,9 @@ func (x *expiring) sweep(allowed int) (work int) {
 	l := x.lead
 	p, env := l.peer, l.peer.env
 	basis := l.basis(env.Instant)
+	if x.standstill.Holds(basis.Now) {
+		return 0
+	}
 	// Clients can tell that the keys in ending are deleted. Those in ended are absent already.
 	var ending, ended []kv.Entry
 	collect := func(e kv.Entry) {

@@ -265,7 +265,6 @@ func (l *leadership) replicate(changes []kv.Entry) {
 			*l.erasures.Of(change.Key) = m.Seq
 			l.lastErasure = m.Seq
 			l.expiry.deletes.Note(change.Key)
-			l.marks.queueOrNil().NoteDelete(change.Key, m.Seq)
 		} else {
 			l.expiry.noteChange(change)
 			if change.IsShownPool() && l.basis(env.Instant).Resizes(*change) {

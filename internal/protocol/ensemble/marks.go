@@ -77,6 +77,7 @@ func (l *leadership) needMarks() *marks {
 func (l *leadership) noteMarks(changes []kv.Entry) {
 	m, now := l.needMarks(), l.peer.times(l.peer.env.Instant)
 	for i := range changes {
+		m.queue.NoteChange(&changes[i], l.peer.Mark.Seq)
 		m.dates.Note(&changes[i], &l.peer.Keys, now)
 		if change := &changes[i]; change.IsUnsettled() {
 			list := m.listOf(change)

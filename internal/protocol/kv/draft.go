@@ -18,6 +18,8 @@ type Draft struct {
 	Borrow func(bytes int) bool
 
 	peek func(Op)
+	// gate is what StartBehind was given.
+	gate <-chan struct{}
 	// reads holds what was fetched, in order. An absent key has only its name.
 	reads []Entry
 	// blind has the keys that were written without being read, in the belief that they were Plain or absent.
@@ -38,8 +40,11 @@ type Draft struct {
 // Start begins a draft, and reports whether there is a leader to read from. Peek must either run its
 // op on the leader's latest state, uncommitted writes included, and then throw the transaction away,
 // or else not run it at all.
-func (d *Draft) Start(peek func(Op)) bool {
-	*d = Draft{peek: peek, holdsUntil: neverDue}
+func (d *Draft) Start(peek func(Op)) bool { return d.StartBehind(nil, peek) }
+
+// StartBehind is Start for a run that other writes wait for until a channel is closed, unless that is nil. No key ends meanwhile.
+func (d *Draft) StartBehind(gate <-chan struct{}, peek func(Op)) bool {
+	*d = Draft{peek: peek, gate: gate, holdsUntil: neverDue}
 	d.draft = d
 	peek((*draftStart)(d))
 	return d.led
@@ -52,6 +57,9 @@ type draftStart Draft
 
 func (d *draftStart) Run(tx *Txn) {
 	d.basis = Basis{Epoch: tx.basis.Epoch, Next: tx.basis.Next, Now: tx.basis.Now, Horizon: tx.basis.Horizon, CommittedHorizon: tx.basis.CommittedHorizon}
+	if s := tx.basis.Standstill; s != nil && d.gate != nil {
+		*s = Standstill{d.gate, tx.basis.Now.Elapsed + longestStandstill}
+	}
 	d.noRecords = !tx.mayMeetRecords()
 	d.deletesAt = tx.basis.Deletes.begin()
 	d.led, tx.errand = true, peeks
@@ -85,6 +93,7 @@ func (d *Draft) fetchRecord(key []byte) (Entry, bool) {
 type draftFetch Draft
 
 func (d *draftFetch) Run(tx *Txn) {
+	(*Draft)(d).lendClocks(tx)
 	wanted := &d.reads[len(d.reads)-1]
 	if e, present := tx.load(wanted.Key); present {
 		*wanted = e
@@ -120,7 +129,7 @@ func (d *Draft) Size() (keys, bytes int) {
 // ApplyTo makes the draft's reads and changes those of tx, and reports whether the draft still holds.
 // If not, tx is left as it was begun.
 func (d *Draft) ApplyTo(tx *Txn) bool {
-	if !d.holdsIn(tx) {
+	if d.lendClocks(tx); !d.holdsIn(tx) {
 		tx.Begin(tx.basis)
 		tx.errand, tx.needs = runsAgain, d.needs // Otherwise the next draft would be blocked too.
 		return false

@@ -112,7 +112,7 @@ func (r *Records) count(sign, keyBytes int, value []byte, kind Kind) {
 			r.Reserved += bytes
 		}
 	case Marked:
-		r.Marked += int64(sign) * charge(keyBytes, len(value))
+		r.Marked += int64(sign) * charge(keyBytes, addedBytes(Entry{Value: value, Kind: kind}))
 	}
 }
 
@@ -121,7 +121,15 @@ func (e *Entry) Charge() int64 {
 	if e.Kind != Saved && e.Kind != Marked {
 		return 0
 	}
-	return charge(len(e.Key), len(e.Value))
+	return charge(len(e.Key), addedBytes(*e))
+}
+
+// addedBytes is the length of a record's value. That of a mark leaves out the old value, which has the room of the key that it replaces.
+func addedBytes(e Entry) int {
+	if e.isMark() && len(e.Value) > ShortValueBytes {
+		return len(e.Value) - len(readMark(e).base.Value)
+	}
+	return len(e.Value)
 }
 
 func charge(keyBytes, valueBytes int) int64 {

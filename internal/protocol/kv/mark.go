@@ -143,7 +143,7 @@ func (ps Parts) join(m *mark, key []byte) {
 		// Settling a claim must be able to change its pool, so only the claim's own part may have marked that.
 		var p pool
 		if p.read(ps.Txn, m.base); p.isUndecided() {
-			ps.block(key, taking)
+			ps.block(key, inPool)
 		}
 	}
 	if !m.isWritten() {

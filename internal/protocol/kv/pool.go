@@ -77,10 +77,11 @@ func (ps Pools) Take(poolKey, key []byte, amount, capacity int64, timer Timer) (
 	}
 	if p.expect(capacity); amount > p.left() {
 		if amount <= p.left()+p.mayReturn() {
-			ps.block(poolKey, anyMark)
+			ps.blockTake(poolKey, amount)
 		}
 		return 0, false
 	}
+	ps.basis.Queue.noteTake(ps.Txn, poolKey, amount, p.left()-amount)
 	if _, found := ps.record(key); found {
 		ps.block(key, marking)
 	}

@@ -3,11 +3,13 @@ package kv
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
 
 // A Queue is the one order in which requests wait for an ensemble's marked keys. They ask again and again, so without it
@@ -36,25 +38,34 @@ const mostQueuedBytes, bytesPerPlace, bytesPerKey = 32 << 20, 400, 250
 type use uint8
 
 const (
-	writing  use = 1 << iota // marking it for a change
-	guarding                 // marking it to stay as it is
-	taking                   // marking a claim, of which the key is the pool
-	changing                 // changing it, with a mark or without
-	uses     = iota
+	writing   use = 1 << iota // marking it for a change
+	guarding                  // marking it to stay as it is
+	taking                    // marking a new claim, of which the key is the pool
+	claiming                  // marking one of that pool's claims, as a confirm or a release does
+	depleting                 // taking what another is waiting for
+	changing                  // changing it, with a mark or without
+	uses      = iota
 
 	marking = writing | guarding
-	anyMark = marking | taking
+	inPool  = taking | claiming
+	anyMark = marking | inPool
 )
 
 // A need is what a request would do to a key, and what others must not be doing there.
 type need struct {
 	key         []byte
 	does, shuns use
+	// amount is what it would take from a pool. Left is what would then remain, if it does depleting.
+	amount, left int64
 }
 
-// needFor returns that of a mark. Only guards can share a key, and only takes a pool.
+// needFor returns that of a mark. Only guards can share a key, and only claims a pool.
 func needFor(key []byte, does use) need {
-	return need{key, does, anyMark &^ (does &^ writing)}
+	n := need{key: key, does: does, shuns: anyMark &^ (does & guarding)}
+	if does&inPool != 0 {
+		n.shuns = marking
+	}
+	return n
 }
 
 // A waiter tells a request from all others, each time that it comes.
@@ -82,6 +93,10 @@ func (p *Pass) waiter() waiter {
 	return waiter{id: uint64(p.Connection), slot: alone}
 }
 
+func (p *Pass) unnamedAt(key []byte) waiter {
+	return waiter{uint64(p.Connection), unnamed, string(key)}
+}
+
 // An order is a waiter with its rank. That is noRank if it has no place.
 type order struct {
 	rank uint64
@@ -96,6 +111,10 @@ func RankAfter(rank uint64) uint64 { return min(rank, noRank-2) + 1 }
 type place struct {
 	order
 	shuns map[string]use
+	// wants is the most that it has had to wait for at a pool.
+	wants int64
+	// began is zero unless its request HasOnlyAge.
+	began elapsed.Time
 	// onlyReads is set if its user may not write.
 	onlyReads bool
 	// brief is set if its request might get through without the queue's knowing.
@@ -111,9 +130,11 @@ type place struct {
 type line struct {
 	// shunning has, for each use, those that shun it, in order. All shun writing, which is the first.
 	shunning [uses][]*place
-	// erased is at or after the last delete of the key.
-	erased Seq
+	// made is at or after the last write that may have made the key present.
+	made Seq
 }
+
+func (l *line) of(shunned use) []*place { return l.shunning[bits.TrailingZeros8(uint8(shunned))] }
 
 func search(places []*place, o order) int {
 	at, _ := slices.BinarySearchFunc(places, o, func(p *place, o order) int {
@@ -141,6 +162,24 @@ func (q *Queue) ahead(o order, key []byte, does use) (n int) {
 		}
 	}
 	return n
+}
+
+// takersAhead is ahead for a take that would leave so much in its pool. It gives way only if that is too little for the takes
+// that wait ahead of it. Those can wait for as long as the pool is sold out, so they in turn give way to every plain
+// command that needs the pool's sums. Otherwise that would wait with them, and all confirms behind it.
+func (q *Queue) takersAhead(o order, pool []byte, left int64) (n int) {
+	l := q.lineAt(pool)
+	takers := l.of(depleting)
+	takers = takers[:search(takers, o)]
+	for i, p := range takers {
+		if left -= p.wants; left < 0 {
+			return len(takers) - i
+		}
+	}
+	if p := q.places[o.waiter]; p != nil && p.wants > 0 && slices.ContainsFunc(l.of(taking), func(p *place) bool { return p.slot < 0 }) {
+		return 1
+	}
+	return 0
 }
 
 // lastRank returns that of the last place at any of some keys, or zero.
@@ -179,7 +218,11 @@ func (q *Queue) stay(tx *Txn, o order, needs []need, brief bool) {
 		q.leave(o.waiter)
 		return
 	}
-	if p == nil {
+	for _, younger := range tx.displaces {
+		q.leave(younger.waiter)
+	}
+	if p == nil || o.rank != noRank && o.rank != p.rank {
+		q.leave(o.waiter)
 		if len(needs) == 0 || !q.borrow(bytesPerPlace, tx.Pass.OnlyReads) {
 			return
 		}
@@ -189,18 +232,21 @@ func (q *Queue) stay(tx *Txn, o order, needs []need, brief bool) {
 		if q.places == nil {
 			q.places, q.lines = map[waiter]*place{}, map[string]*line{}
 		}
-		p = &place{order: o, shuns: map[string]use{}, onlyReads: tx.Pass.OnlyReads}
+		p = &place{order: o, shuns: map[string]use{}, onlyReads: tx.Pass.OnlyReads, began: tx.began}
 		q.places[o.waiter] = p
 	}
 	if p.brief, p.askedAt, p.lapses = brief, tx.basis.Next-1, 0; tx.obstacle != nil {
 		p.excusedUntil = p.age + 2*ReviewEvery
 	}
 	for _, n := range needs {
-		q.addNeed(p, n, tx.basis.Erasures)
+		q.addNeed(p, n, &tx.basis)
 	}
 }
 
-func (q *Queue) addNeed(p *place, n need, erasures *Erasures) {
+func (q *Queue) addNeed(p *place, n need, b *Basis) {
+	if n.shuns&depleting != 0 {
+		p.wants = max(p.wants, n.amount)
+	}
 	had := p.shuns[string(n.key)]
 	added := (n.shuns | writing) &^ had
 	if added == 0 || had == 0 && !q.borrow(bytesPerKey+len(n.key), p.onlyReads) {
@@ -209,7 +255,8 @@ func (q *Queue) addNeed(p *place, n need, erasures *Erasures) {
 	key := string(n.key)
 	l := q.lines[key]
 	if l == nil {
-		l = &line{erased: *erasures.Of(n.key)}
+		stored, _ := b.Keys.Get(n.key)
+		l = &line{made: max(*b.Erasures.Of(n.key), stored.Version)}
 		q.lines[key] = l
 	}
 	p.shuns[key] = had | added
@@ -253,10 +300,10 @@ func (q *Queue) Dismiss() {
 	}
 }
 
-// NoteDelete follows each that the leader makes.
-func (q *Queue) NoteDelete(key []byte, seq Seq) {
-	if l := q.lineAt(key); l != nil {
-		l.erased = seq
+// NoteChange follows each that a request has made.
+func (q *Queue) NoteChange(change *Entry, seq Seq) {
+	if l := q.lineAt(change.Key); l != nil && !change.Deletes() && (change.form() != absentMarkForm || readMark(*change).isWritten()) {
+		l.made = seq
 	}
 }
 
@@ -269,7 +316,7 @@ func (q *Queue) Note(tx *Txn) (freedWrites bool) {
 	isUnnamed := tx.Pass.Place == 0 && !tx.Pass.Waits
 	isDone := !tx.blocked && tx.errand != runsAgain
 	for i := 0; i < len(tx.keysInLine) && (isDone || !isUnnamed); i++ {
-		q.leave(waiter{uint64(tx.Pass.Connection), unnamed, string(tx.keysInLine[i])})
+		q.leave(tx.Pass.unnamedAt(tx.keysInLine[i]))
 	}
 	switch o := q.orderOf(tx); {
 	case tx.errand == renews:
@@ -284,7 +331,7 @@ func (q *Queue) Note(tx *Txn) (freedWrites bool) {
 		for i, n := range tx.needs {
 			// A plain read would get through by a way that passes the queue.
 			if n.shuns != writing {
-				q.stay(tx, order{noRank, waiter{o.id, unnamed, string(n.key)}}, tx.needs[i:i+1], true)
+				q.stay(tx, order{noRank, tx.Pass.unnamedAt(n.key)}, tx.needs[i:i+1], true)
 			}
 		}
 	}

@@ -1,6 +1,10 @@
 package kv
 
-import "time"
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+)
 
 // This file is a transaction's side of the Queue.
 
@@ -16,6 +20,9 @@ type queuing struct {
 	needs    []need
 	// keysInLine are those that the run has used, and that others wait for.
 	keysInLine [][]byte
+	// began and displaces belong to HasOnlyAge.
+	began     elapsed.Time
+	displaces []*place
 }
 
 // An errand is what is to become of a request's place. Without one, it has a place exactly if it is blocked.
@@ -45,6 +52,20 @@ func (tx *queuing) block(key []byte, shuns use) {
 	}
 }
 
+// blockTake is block for a take that may or may not find enough in its pool.
+func (tx *queuing) blockTake(pool []byte, amount int64) {
+	if tx.block(pool, depleting); len(tx.needs) < mostNeeds {
+		tx.needs[len(tx.needs)-1].amount = amount
+	}
+}
+
+// noteTake is told what a take leaves in its pool.
+func (q *Queue) noteTake(tx *Txn, pool []byte, amount, left int64) {
+	if tx.isStep && q.lineAt(pool) != nil {
+		tx.needs = append(tx.needs, need{key: pool, does: depleting, amount: amount, left: left})
+	}
+}
+
 // Blocked reports whether the run has met an undecided request, or one that is ahead of it. Its result and its changes must then be thrown away.
 func (tx *queuing) Blocked() bool { return tx.blocked }
 
@@ -59,8 +80,11 @@ func (q *Queue) orderOf(tx *Txn) order {
 	if !tx.isStep {
 		o = order{noRank, tx.Pass.waiter()}
 	}
-	if !q.isEmpty() && q.places[o.waiter] != nil {
+	if o.rank == noRank && !q.isEmpty() && q.places[o.waiter] != nil {
 		return q.places[o.waiter].order
+	}
+	for _, p := range tx.displaces {
+		o.rank = min(o.rank, p.rank)
 	}
 	return o
 }
@@ -93,11 +117,19 @@ func (q *Queue) noteUse(tx *Txn, key []byte) bool {
 
 // mayChange reports whether the run may change a key. If a read across slots is ahead of it there, it is blocked.
 func (tx *Txn) mayChange(key []byte) bool {
-	if q := tx.basis.Queue; !q.noteUse(tx, key) || q.ahead(q.orderOf(tx), key, changing) == 0 {
+	q := tx.basis.Queue
+	if !q.noteUse(tx, key) {
 		return true
 	}
-	tx.block(key, marking)
-	return false
+	o := q.orderOf(tx)
+	if p := q.places[tx.Pass.unnamedAt(key)]; p != nil && o.rank == noRank && !tx.isStep {
+		o = p.order
+	}
+	isBehind := q.ahead(o, key, changing) > 0
+	if isBehind {
+		tx.block(key, marking)
+	}
+	return !isBehind
 }
 
 // A Turn is the view that a step of a request across slots has of the Queue.
@@ -138,8 +170,16 @@ func (t Turn) NeedStill(key []byte) {
 // whether it is stalled: it may then have no place here, and should have none elsewhere.
 func (t Turn) Standing() (ahead int, lastRank uint64, stalled bool) {
 	q, o := t.basis.Queue, t.basis.Queue.orderOf(t.Txn)
-	for _, n := range t.needs {
-		ahead = max(ahead, q.ahead(o, n.key, n.does))
+	if len(t.displaces) > 0 {
+		o.id = 0
+	}
+	for i, n := range t.needs {
+		if n.does != depleting {
+			// A take that has found too few is behind all that did so before.
+			ahead = max(ahead, q.ahead(o, n.key, n.does|n.shuns&depleting))
+		} else if takers := q.takersAhead(o, n.key, n.left); takers > 0 {
+			ahead, t.needs[i].shuns = max(ahead, takers), depleting
+		}
 	}
 	return ahead, q.lastRank(t.needs), t.blocked && t.obstacle == nil || q.stalls(t.Txn, t.needs)
 }

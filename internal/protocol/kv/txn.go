@@ -37,6 +37,7 @@ type Basis struct {
 	Now Times
 	// Horizon is the one in Keys, and CommittedHorizon the last that is committed.
 	Horizon, CommittedHorizon *Horizon
+	Standstill                *Standstill
 	// DatesReleased is the date up to which marked keys no longer hold the horizon back.
 	DatesReleased Wall
 	// Queue is nil unless the keys have lately had marks.
@@ -196,6 +197,10 @@ func (tx *Txn) ended(e Entry) bool {
 
 // advance makes the transaction's write end every key whose time is up.
 func (tx *Txn) advance() {
+	if tx.basis.Standstill.Holds(tx.basis.Now) {
+		tx.block(nil, 0)
+		return
+	}
 	if !tx.advances && tx.draft == nil { // A draft leaves that to ApplyTo.
 		tx.change(tx.basis.Advance())
 	}
@@ -206,7 +211,7 @@ func (tx *Txn) advance() {
 // between them, even if it is absent in both. For an absent key it may also differ needlessly.
 func (tx *Txn) Stamp(key []byte) Seq { return tx.stamp(key, nil) }
 
-// stamp is Stamp. The key's line, unless nil, tells its own deletes from those of other keys.
+// stamp is Stamp. The key's line, unless nil, leaves out guards, and the deletes of other keys.
 func (tx *Txn) stamp(key []byte, l *line) Seq {
 	if e, ok := tx.Get(key); e.Kind == Pooled {
 		return Pools{tx}.stamp(e)
@@ -216,17 +221,18 @@ func (tx *Txn) stamp(key []byte, l *line) Seq {
 	// A key that has ended is deleted now, or the sweep that deletes it would change its stamp.
 	const absent = 1 << 63
 	if e, stored := tx.basis.get(key, hashAmong(tx.Hints, key)); stored && tx.find(key) < 0 {
-		if e.Expiry == 0 {
+		if e.Expiry != 0 {
+			tx.change(Entry{Key: key})
+		} else if l == nil {
 			return absent | e.Version // It is a mark, which may have taken the place of such a key.
 		}
-		tx.change(Entry{Key: key})
 	}
 	if tx.find(key) >= 0 {
 		return absent | tx.basis.Next
 	}
 	erased := *tx.basis.Erasures.Of(key)
 	if l != nil {
-		erased = l.erased
+		erased = l.made
 	}
 	tx.depends = max(tx.depends, erased)
 	return absent | erased

@@ -38,6 +38,9 @@ func (q *Queue) Review(now mono.Time, patience time.Duration, committed Seq, key
 			if q.stuck == nil {
 				q.stuck = map[string]use{}
 			}
+			if n.does&inPool != 0 {
+				n.does |= depleting
+			}
 			q.stuck[string(n.key)] |= n.does
 		}
 	}
@@ -98,17 +101,22 @@ func needsOfPart(part Entry, keys *Table) (needs []need) {
 	for _, key := range keysOfPart(part) {
 		marked, _ := keys.Get(key)
 		m := readMark(marked)
-		needs = appendNeeds(needs, key, m.isWritten(), readClaim(m.base).pool, readClaim(m.intent).pool)
+		var takesFrom []byte
+		if m.takes() {
+			takesFrom = readClaim(m.intent).pool
+		}
+		needs = appendNeeds(needs, key, m.isWritten(), takesFrom, readClaim(m.base).pool)
 	}
 	return needs
 }
 
-// appendNeeds appends those of a mark. The pools, unless nil, are those of the claims that its key is and will be.
-func appendNeeds(needs []need, key []byte, writes bool, pools ...[]byte) []need {
-	for _, pool := range pools {
-		if pool != nil {
-			needs = append(needs, needFor(pool, taking))
-		}
+// appendNeeds appends those of a mark. It takes from one pool, and its key is a claim of another. Either may be nil.
+func appendNeeds(needs []need, key []byte, writes bool, takesFrom, claimOf []byte) []need {
+	if takesFrom != nil {
+		needs = append(needs, needFor(takesFrom, taking))
+	}
+	if claimOf != nil {
+		needs = append(needs, needFor(claimOf, claiming))
 	}
 	if writes {
 		return append(needs, needFor(key, writing))

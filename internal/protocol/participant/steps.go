@@ -76,8 +76,9 @@ func Settle(tx *kv.Txn, p basket.Part, committed bool) {
 	parts, own := kv.Parts{Txn: tx}, p.Number
 	if p.Turn > 0 && !committed {
 		turn := tx.TurnOf(p.Request(), p.Slot, 0)
-		turn.NeedPart(p.Name())
-		turn.Stay()
+		if turn.NeedPart(p.Name()); turn.HasOnlyAge(p.Age) {
+			turn.Stay()
+		}
 	}
 	parts.Settle(p.Name(), committed)
 	for _, p.Number = range p.With {

@@ -17,6 +17,8 @@ type ballot struct {
 	clauses []basket.Clause
 	// toldNeeds is set once the Turn has those of the clauses.
 	toldNeeds bool
+	// isOldest is set if its coordinator is of release 0.3, and may have the place that it asks for.
+	isOldest bool
 }
 
 func newBallot(tx *kv.Txn, p *basket.Part, clauses []basket.Clause) ballot {
@@ -71,6 +73,9 @@ func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 		vote = basket.Vote{Busy: true, Size: vote.Size}
 	default:
 		vote.Closes = tx.Urgency() == kv.Closing
+		for i := 0; i < len(tx.Changes()) && p.Insists; i++ {
+			vote.Size += len(tx.Changes()[i].Value)
+		}
 		return vote
 	}
 	b.ShowNothing()
@@ -84,7 +89,10 @@ func Look(tx *kv.Txn, p basket.Part, clauses []basket.Clause) (v basket.Vote) {
 		v.Stamps = codec.AppendFixed(v.Stamps, tx.ValueStamp(clauses[i].Key))
 		v.Found = append(v.Found, find(tx, &clauses[i]))
 	}
-	for i := 0; i < len(clauses) && b.hasCompany(); i++ {
+	if p.Insists && b.errand == basket.NoErrand { // So asks a coordinator of release 0.3.
+		b.StayBriefly()
+	}
+	for i := 0; i < len(clauses) && (p.Insists || b.hasCompany()); i++ {
 		b.NeedStill(clauses[i].Key)
 	}
 	b.toldNeeds = true
@@ -97,17 +105,20 @@ func Look(tx *kv.Txn, p basket.Part, clauses []basket.Clause) (v basket.Vote) {
 
 // hasCompany is false for nearly every step, which then has nothing to do with the queue.
 func (b *ballot) hasCompany() bool {
-	return !b.IsAlone() || b.Blocked() || b.errand != basket.NoErrand || b.part.Insists
+	return !b.IsAlone() || b.Blocked() || b.errand != basket.NoErrand
 }
 
 func (b *ballot) position() (at basket.Position) {
 	if !b.hasCompany() {
 		return at
 	}
-	for i := 0; i < len(b.clauses) && !b.toldNeeds; i++ {
-		b.NeedMark(b.clauses[i].Key, b.clauses[i].Verb.Writes(), b.clauses[i].Pool)
+	if !b.toldNeeds {
+		for i := range b.clauses {
+			b.NeedMark(b.clauses[i].Key, b.clauses[i].Verb.Writes(), b.clauses[i].Pool)
+		}
+		b.toldNeeds = true
+		b.isOldest = b.errand == basket.NoErrand && b.HasOnlyAge(b.part.Age) && b.part.Turn > 0
 	}
-	b.toldNeeds = true
 	at.Ahead, at.LastRank, at.Stalled = b.Standing()
 	at.SyncTime = b.SyncTime()
 	return at
@@ -115,14 +126,8 @@ func (b *ballot) position() (at basket.Position) {
 
 // wait completes a vote that has marked nothing, and gives the request a place if it wants one.
 func (b *ballot) wait(v basket.Vote) basket.Vote {
-	switch v.SetPosition(b.position()); {
-	case b.errand == basket.Stay:
+	if v.SetPosition(b.position()); b.errand == basket.Stay || b.isOldest && v.Busy {
 		b.Stay()
-	case b.errand != basket.NoErrand:
-	case b.part.Turn > 0 && v.Busy: // A coordinator of release 0.3 has no errands, and asks in these two ways.
-		b.Stay()
-	case b.part.Insists:
-		b.StayBriefly()
 	}
 	return v
 }
@@ -152,10 +157,7 @@ func keysOf(keys [][]byte, clauses []basket.Clause) [][]byte {
 }
 
 func fitted(v basket.Vote, room int) basket.Vote {
-	for _, f := range v.Found {
-		v.Size += len(f.Value)
-	}
-	if v.Size > room {
+	if v.Size = v.FoundBytes(); v.Size > room {
 		v.Busy, v.Found = true, nil
 	}
 	return v

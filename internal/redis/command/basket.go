@@ -96,7 +96,7 @@ func inSlot(step func(*kv.Txn, basket.Part, []basket.Clause) basket.Vote) execFu
 			if basket.WithClauses(args[3:], func(clauses []basket.Clause) { vote = step(tx, p, clauses) }) != nil {
 				return errStep
 			}
-			if !vote.Busy && !tx.Spend(vote.Size) {
+			if !vote.Busy && !tx.Spend(vote.FoundBytes()) {
 				tx.Discard()
 				return ErrWork
 			}

@@ -33,6 +33,7 @@ func (l *leader) commit(run func(*kv.Txn)) *kv.Txn {
 
 func (l *leader) apply(changes []kv.Entry) {
 	for _, change := range changes {
+		l.Queue.NoteChange(&change, l.Next)
 		l.Keys.Apply(change)
 	}
 	l.Horizon, l.Next = l.Keys.Horizon(), l.Next+1

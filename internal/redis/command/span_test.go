@@ -465,3 +465,104 @@ func TestARequestThatLetsItsMarksGoKeepsItsPlaceOnlyWhileItAsks(t *testing.T) {
 		t.Errorf("the empty queue counts %d bytes", l.Queue.Bytes.Load())
 	}
 }
+
+func TestARequestThatIsTooLargeToFinishIsNotToldToComeAgain(t *testing.T) {
+	for size, wantsError := range map[int]bool{1000: false, kv.MaxValueBytes: true} {
+		l, line := newLeader(t), "DEL"
+		for i := range 17 {
+			l.say(fmt.Sprint("SET ", i, " ", strings.Repeat("x", size)))
+			line += fmt.Sprint(" ", i)
+		}
+		s := l.upTo(basket.PrepareCommand, l.begin(line, 1))
+		s.clock = time.Hour
+		if got := l.upTo("", s).outcome(); strings.Contains(got, "use fewer keys") != wantsError {
+			t.Errorf("with values of %d bytes, it gives %s", size, got)
+		}
+		l.expect("EXISTS 0 16 => :2")
+	}
+}
+
+// A client of release 0.3 gives its commands no number.
+func TestAWriteWithoutANumberGoesBeforeAReadThatCameLater(t *testing.T) {
+	l := newLeader(t)
+	l.Queue = new(kv.Queue)
+	read := func(request uint64, errand func(kv.Turn)) {
+		l.commit(func(tx *kv.Txn) {
+			turn := tx.TurnOf(request, 0, 0)
+			turn.NeedStill([]byte("a"))
+			errand(turn)
+		})
+	}
+	read(1, kv.Turn.Stay)
+	l.expect("INCR a => blocked")
+	read(2, kv.Turn.Stay)
+	read(1, kv.Turn.Leave)
+	l.expect("INCR a => :1\nINCR a => blocked")
+}
+
+func TestGuardsLeaveTheStampOfAnAbsentKeyAloneWhileAReadWaits(t *testing.T) {
+	l := newLeader(t)
+	l.Queue = new(kv.Queue)
+	look := func() (stamp kv.Seq) {
+		l.commit(func(tx *kv.Txn) {
+			turn := tx.TurnOf(1, 0, 1)
+			turn.NeedStill([]byte("closed"))
+			turn.Stay()
+			stamp = tx.ValueStamp([]byte("closed"))
+		})
+		return stamp
+	}
+	before := look()
+	seller := l.upTo(basket.DecideCommand, l.begin("CAS.DO r IFVER closed 0 SET seat sold", 1))
+	during := look()
+	if l.upTo("", seller); during != before || look() != before {
+		t.Errorf("the stamps are %x, %x and %x", before, during, look())
+	}
+}
+
+// None of these will say that it leaves, so a place for each would keep the key idle once it had gone.
+func TestAKeyIsKeptOnlyForTheOldestCoordinatorOfTheLastRelease(t *testing.T) {
+	l := newLeader(t)
+	l.Queue = new(kv.Queue)
+	prepare := func(age byte) (vote basket.Vote, p basket.Part) {
+		p = basket.Part{Attempt: basket.Attempt{ID: [16]byte{15: age}}, Place: basket.Place{Number: 1}, Age: time.Duration(age) * time.Second, Turn: time.Millisecond}
+		basket.WithClauses(fields("SET a 2"), func(clauses []basket.Clause) {
+			l.commit(func(tx *kv.Txn) { vote = participant.Prepare(tx, p, clauses) })
+		})
+		return vote, p
+	}
+	holder := l.upTo(basket.DecideCommand, l.begin("MSET a 1", 99))
+	for _, age := range []byte{2, 3, 1} {
+		if vote, _ := prepare(age); !vote.Busy || vote.Next != (age > 1) {
+			t.Fatalf("the request of age %d gets %+v", age, vote)
+		}
+	}
+	l.upTo("", holder)
+	if vote, _ := prepare(2); !vote.Busy {
+		t.Fatal("a younger request passes the oldest")
+	}
+	vote, oldest := prepare(3)
+	l.commit(func(tx *kv.Txn) { participant.Settle(tx, oldest, true) })
+	if newcomer, _ := prepare(0); vote.Busy || newcomer.Busy {
+		t.Errorf("the oldest gets %+v, and then a newcomer %+v", vote, newcomer)
+	}
+}
+
+func TestATakeWaitsForOthersOnlyIfThereIsTooLittleForAll(t *testing.T) {
+	l := newLeader(t)
+	l.Queue = new(kv.Queue)
+	l.say("POOL.SET {p} 3")
+	l.upTo(basket.DecideCommand, l.begin("CAS.DO r TAKE {p} {p}0 3", 9))
+	marks := func(i int) bool {
+		s := l.begin(fmt.Sprintf("CAS.DO r%d TAKE {p} {p}%[1]d 1", i), i)
+		for n := 0; n < 20 && !s.steps[0].Decides; n++ {
+			step := s.takeStep(0)
+			s.hear(step, l.serve(step))
+		}
+		return s.steps[0].Decides
+	}
+	first, second := marks(1), marks(2)
+	if l.settle(); first || second || !marks(3) || marks(4) {
+		t.Error("two takes wait for a pool of three, and not exactly one other may pass them")
+	}
+}

@@ -495,7 +495,7 @@ func (s *scripted) run() *wire.Error {
 	}
 	if s.slot != command.NoSlot {
 		a.session.Draft = &a.draft
-		if !a.draft.Start(s.peek) {
+		if !a.draft.StartBehind(s.ownGate(), s.peek) {
 			if c.terms.shared {
 				return errCostly
 			}

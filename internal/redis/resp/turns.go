@@ -104,6 +104,14 @@ func (t *turnstile) openGate() {
 	close(gate.opened)
 }
 
+// ownGate returns the channel of the gate that the script has closed, or nil.
+func (s *scripted) ownGate() <-chan struct{} {
+	if s.hasTurn && s.turnstile.gate.Load() != nil {
+		return s.turnstile.gate.Load().opened
+	}
+	return nil
+}
+
 // keptTurn is a turn that a script has left to the next of its pipeline. If pipelines on a hot key took turns script by
 // script, each script would cost a wake-up, and its reply a packet. The zero keptTurn is none.
 //

@@ -173,7 +173,7 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 		c.renewed(s, reply.Body)
 		return nil
 	}
-	c.moves = true
+	c.moves = reply.Fate == Answered
 	r := codec.NewReader(reply.Body)
 	fate := func() Fate {
 		if reply.Fate == Answered && r.Finish() != nil {

@@ -2,7 +2,7 @@
 
 A review found it. One request held 12 seats with one `PX` while a node paused for 1.5 s. Later an atomic `MGET` showed 9 free and 3 held. It is still open, and `TestKnownL4AHoldAcrossSlotsEndsInParts` shows it. No seat ends early, and a confirm of such a hold fails as a whole.
 
-Each slot starts the timer at its own prepare, on its own ensemble's clock. These fixes were weighed, and none was built.
+Each slot starts the timer at its own prepare, on its own ensemble's clock. These fixes were weighed.
 
 | Option | Verdict |
 |---|---|
@@ -11,3 +11,17 @@ Each slot starts the timer at its own prepare, on its own ensemble's clock. Thes
 | End the hold by a request across slots, and let its keys wait for that. | This is right, but only if no slot ends its part alone. So a sound ensemble could not free a seat while any other slot of the hold was out of reach. That breaks the promise of how late a hold can end, which is 0.15 ms and 0.04% without faults: less than one commit. Each key would also have to store where the others are. |
 
 So holds across slots can end at one instant, or each on time, but not both.
+
+## The window, tried
+
+The second option was later built, in the commit "kv: try hiding a key for a window before its end". Each cell is of 150 `MGET`s around a hold's end, in one simulated run. One of its prepares was always 100 ms late.
+
+| Window | No other fault | One ensemble is down for 1.5 s | The read has 30 more keys, which end 150 ms apart |
+|---|---|---|---|
+| None | 5 are split | 80 are split | 5 are split |
+| 250 ms | none | 80 | none, but 75 time out |
+| 1 s | none | 50 | none, but 76 time out |
+
+So it hides a late prepare, but not an outage, and it makes a busy row unreadable. It was taken out again.
+
+One way is untried. Each key could name its hold's other slots, and after an outage be unreadable until one of those had been asked. That needs a new stored form, and still needs the window.

@@ -8,16 +8,10 @@ import (
 // Each take changes its pool's version, but not the capacity that the key shows. So a read that shows no version need
 // neither wait for takes nor notice them.
 
-// EndingWindow is for how many microseconds before its end a key cannot be read, since others of its hold may have ended.
-var EndingWindow int64
-
 // GetValue is Get for a caller that uses the version only to tell whether the key is present.
 func (tx *Txn) GetValue(key []byte) (e Entry, present bool) {
 	if present = tx.read(key, &e); e.Kind != Plain {
 		return tx.show(e, false)
-	}
-	if present && e.Expiry.IsDuration() && e.Expiry.left(tx.basis.Now) < EndingWindow {
-		tx.block(nil, 0)
 	}
 	return e, present
 }

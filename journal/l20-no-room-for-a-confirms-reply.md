@@ -23,3 +23,5 @@ Without the 128 bytes, a cluster full of holds whose confirms all grew by 256 by
 
 **What the fix broke.** An independent test had fans change seats, with a `DEL` and a new hold in one `CAS.DO`. The replies reached 51 MiB under a limit of 16, and nothing was refused. The ended hold counted as payment although the new one took the same room, and the number of holds never rose. Now a write pays only what it frees in all, and a client in debt is refused any new hold unless the write leaves fewer. `sim.TestChangesOfSeatSaveOnlySoManyReplies` shows it.
 A leader goes by the replies on its own node. So a client that keeps all its request keys on other nodes is stopped only by the home's bound of five eighths, or 16 MiB if that is more.
+
+The same test then had five users take a quarter each, which filled the cluster. What a client may owe now shrinks with what all owe, so that together they stop at about half (`sim.TestTheRepliesOfManyClientsLeaveRoomForKeys`).

@@ -176,6 +176,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S41](s41-one-nodes-wrongpass.md) | one node's WRONGPASS ended a Go watch |
 | [S42](s42-subscribers-charged-for-shared-messages.md) | stalled subscribers got a prompt one cut off (partly open) |
 | [S43](s43-leaders-without-a-root.md) | without a root, nodes sent clients to dead leaders for good |
+| [S44](s44-scripts-and-keys-that-end.md) | keys that ended spoiled every run of a script |
 | [S45 and R40](s45-snapshots-without-end.md) | two faults of the Go client's watches |
 | [S46](s46-tails-of-pipelines.md) | the fence had deep pipelines refused |
 | [S49](s49-a-removed-refounder.md) | a refounding stalled, though only in the simulator |
@@ -186,7 +187,11 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (open only beside 0.3.0) |
 | [S55](s55-new-pools-starve-subscribers.md) | baskets that made pools starved subscribers |
 | [S60](s60-logins-that-are-always-late.md) | a gateway's queue of logins never recovered |
+| [S61](s61-stuck-marks-stop-scans.md) | a stuck basket stopped scans and scripts of other slots |
 | [S62](s62-foundings-that-grew.md) | a founding waited for more nodes than the cluster had |
+| [S63](s63-reads-of-guarded-absent-keys.md) | a read across slots starved on guarded keys that were absent |
+| [S64](s64-old-gateways-in-the-queue.md) | an old gateway's baskets blocked each other in the queue |
+| [S65](s65-confirms-at-a-sold-out-pool.md) | confirms starved at a sold-out pool (open for takes) |
 | [S66](s66-steady-reader.md) | a caller that read steadily was refused |
 | [S67](s67-scripts-stall-a-slot.md) | one client's scripts stopped a sale in their slot |
 | [S68](s68-dead-ensemble-at-the-fence.md) | a dead ensemble stalled sound slots at a gateway |
@@ -208,6 +213,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R46](r46-a-user-in-the-shell.md) | `TUTTI_USER` broke `tutti dev` |
 | [R22](r22-stalls-on-slow-disks.md) | stalls on slow disks and links |
 | [R23](r23-a-distant-zone.md) | no backup was possible with a distant zone (partly open) |
+| [R24](r24-large-deletes-across-slots.md) | a large `DEL` across slots never fitted |
 | [R25](r25-guard-on-a-busy-pool.md) | a basket that guarded a busy pool starved |
 | [R26](r26-readers-of-a-busy-pool.md) | a reader of a busy pool starved among other readers |
 | [R28](r28-full-cluster-hands-nothing-over.md) | a full cluster handed no leadership over |

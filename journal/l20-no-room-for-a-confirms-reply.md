@@ -25,3 +25,4 @@ Without the 128 bytes, a cluster full of holds whose confirms all grew by 256 by
 A leader goes by the replies on its own node. So a client that keeps all its request keys on other nodes is stopped only by the home's bound of five eighths, or 16 MiB if that is more.
 
 The same test then had five users take a quarter each, which filled the cluster. What a client may owe now shrinks with what all owe, so that together they stop at about half (`sim.TestTheRepliesOfManyClientsLeaveRoomForKeys`).
+It also showed a case that stays open. On ten nodes, with one tag for all request keys, the holds' leaders saw no debt. They went on granting holds, and after 98,754 sales the home refused the confirms.

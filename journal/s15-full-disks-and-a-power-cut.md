@@ -29,3 +29,4 @@ The tests are `sim.TestOneOfTwoAwaitedFollowersCatchesUpInPlace`, `sim.TestAwait
 The simulator's check of hollow peers now accepts this second ground. The general storms did not reach it in 600 runs. It needs cluster version 2, and costs each leader a small map.
 
 The wait remains where the follower is part of a bare majority, or cannot hold the new keys at all.
+An independent test found the argument sound, and two more cases that wait: the followers have rebooted, so that their promises do not count, or the dead peer is being replaced, so that the view is changing.

@@ -72,17 +72,20 @@ func (b *backups) cut(nodes []*node, notice, delay, drift time.Duration) {
 	w := b.w
 	b.cuts++
 	id, urgent, instant := b.cuts, w.chance(0.5), w.now+notice
-	whole := core.Pinned{}
+	whole, opened := core.Pinned{}, instant
 	read := func(t time.Duration) mono.Time { return mono.Time(t * (1000 + drift) / 1000) }
 	for _, n := range nodes {
 		probe := cuts.Probe{Asked: read(w.now)}
+		var probedAt time.Duration
 		take := func(keys core.Pinned) {
 			for _, ensemble := range slices.Sorted(maps.Keys(keys)) {
 				w.note(n, "ensemble pinned", ensemble, instant)
-				b.pins = append(b.pins, pinned{n, ensemble, keys[ensemble], instant, probe.Window(read(instant)).Length() > w.lease/2})
+				window := probe.Window(read(instant))
+				opened = min(opened, probedAt+window.From.Sub(probe.Read)*1000/(1000+maxDrift))
+				b.pins = append(b.pins, pinned{n, ensemble, keys[ensemble], instant, window.Length() > w.lease/2})
 				if whole[ensemble] = keys[ensemble]; len(whole) == w.ensembles {
 					w.reach("whole cut")
-					w.market.restore(whole, instant)
+					w.market.restore(whole, opened, instant)
 				}
 			}
 		}
@@ -91,7 +94,7 @@ func (b *backups) cut(nodes []*node, notice, delay, drift time.Duration) {
 				return
 			}
 			boot := n.bootID
-			probe.Read = n.clock.Now()
+			probe.Read, probedAt = n.clock.Now(), w.now
 			w.after(w.upTo(delay), func() {
 				if probe.Answered = read(w.now); w.now >= instant {
 					n.later(0, func() { n.core.Cuts.Cancel(id) })
@@ -109,7 +112,7 @@ func (b *backups) cut(nodes []*node, notice, delay, drift time.Duration) {
 }
 
 // restore records what a restore would make of a backup, as one read of the keys that were in use at its instant.
-func (m *market) restore(backup core.Pinned, instant time.Duration) {
+func (m *market) restore(backup core.Pinned, opened, instant time.Duration) {
 	if m == nil {
 		return
 	}
@@ -147,7 +150,7 @@ func (m *market) restore(backup core.Pinned, instant time.Duration) {
 	for _, key := range slices.Sorted(maps.Keys(sights)) {
 		read.Keys = append(read.Keys, history.Access{Key: key, Saw: sights[key]})
 	}
-	m.ops = append(m.ops, read)
+	m.ops, m.windows[read] = append(m.ops, read), opened
 }
 
 // check needs every ensemble to be serving.

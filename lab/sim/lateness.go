@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -86,12 +87,14 @@ func (m *market) checkLateness() {
 			prolongs := func(u use) bool {
 				return u.Op != hold.Op && (u.Start <= due && (u.Spans || u.Then != history.Nothing) || u.Then != history.Nothing && u.Value == hold.Value)
 			}
+			// A backup reads timers as its windows open, since no node can tell when its instant comes.
+			start := cmp.Or(m.windows[read.Op], read.Start)
 			// A request that names itself may have been given its saved reply.
-			if read.Start <= due || !read.Answered() || read.Saw.Shows == 0 || read.Request != "" || slices.ContainsFunc(byKey[hold.Key], prolongs) {
+			if start <= due || !read.Answered() || read.Saw.Shows == 0 || read.Request != "" || slices.ContainsFunc(byKey[hold.Key], prolongs) {
 				continue
 			}
 			m.w.reach("hold of the market read after its time")
-			m.w.require(!read.Saw.Present || read.Saw.Value != hold.Value, "late expiry: %v, and %v after its time %v", hold.Op, read.Start-due, read.Op)
+			m.w.require(!read.Saw.Present || read.Saw.Value != hold.Value, "late expiry: %v, and %v after its time %v", hold.Op, start-due, read.Op)
 		}
 	}
 }

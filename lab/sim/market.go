@@ -26,6 +26,8 @@ type market struct {
 	dismissals []func()
 	// markedSince has when each part of a request that has marks was first seen.
 	markedSince map[string]time.Duration
+	// windows has, for each backup among the ops, the soonest that one of its windows can have opened. Its Start is its instant, which is later.
+	windows map[*history.Op]time.Duration
 }
 
 // Of every seedCycle seeds, those after the first seedsWithoutMarket have one.
@@ -37,7 +39,7 @@ func (w *world) marketOf(seed uint64) *market {
 		return nil
 	}
 	w.ensembles = max(w.ensembles, 1+w.rand.IntN(3))
-	return &market{w: w, Market: &workload.Market{
+	return &market{w: w, windows: map[*history.Op]time.Duration{}, Market: &workload.Market{
 		Name: fmt.Sprint("m", w.rand.IntN(100)), Room: pick(w.rand, 5, 8, 60),
 		Think: w.leases(pick(w.rand, 0.1, 0.4)) + w.roundTrips(1), Hold: w.leases(pick(w.rand, 0.5, 4)) + w.roundTrips(8),
 	}}

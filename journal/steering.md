@@ -35,7 +35,7 @@ So if *every* later command of that slot on that connection is refused, or redir
 |---|---|---|
 | The node is stopping, and has handed over. | Each slot, to its leader as of that instant | The process exits. |
 | None of its peers can reach a majority, and the connection has been refused once. | Each slot, to one fixed peer | The node closes the connection, 0.5 s after its last redirect. |
-| A *lesson*: a read comes first on its connection, or once the leader has lasted 1 s. Or writes have been forwarded for 5 s. Or the leader runs 0.3.0. | One slot, to that leader | It lapses once the leader has changed, and nothing has been redirected for 0.5 s. |
+| A *lesson*: a read comes first on its connection, or once the leader has lasted 1 s. A write waits for 5 s. Or the leader runs 0.3.0. Or this node's peer has no majority. | One slot, to that leader or to one other peer | It lapses once the leader has changed, and nothing has been redirected for 0.5 s. |
 
 ## A hang-up stays final
 
@@ -56,17 +56,24 @@ A leader of 0.3.0 knows no announcements, so its slots are redirected. Gateways 
 
 ## Wrong guesses
 
+- **An independent test found four ways in which we redirected too seldom,** all worse than 0.3.0.
+  - With three of seven nodes cut off, none was stranded, so their clients were refused until the partition ended. A peer that is adrift now refers its slots (`resp.TestASlotThatIsAdriftIsReferredToOnePeer`).
+  - A client that only wrote kept its old map, and counted 817 of its 1,000 keys. At a former leader, the 5 s now count from the change (`resp.TestOneReadCorrectsAnOldMapOnceTheLeaderHasSettled`).
+  - A forwarded pipeline of 400 pairs of `INCR` and `GET` took a commit for each pair, and ioredis gave up on it. A write with a read close behind it now counts as a read. In a leader's first second such a pipeline is still as slow as at a gateway.
+  - A `keeps-watch` client never learned a map, and beside a leader of 0.3.0 it was not served at all. Its reads outside a watch are now redirected (`resp.TestAWatcherLearnsFromAReadOutsideItsTransactions`). That has brought back [the use of go-redis's name](w60-redirected-watch.md).
 - **Our first lessons came only after 5 s of forwarding.** Scans could miss a node for that long, and programs that find a leader by a new connection's `GET` found five.
 - **We meant to give no lessons.** We took an old map for a cost in speed only. But a client reloads its map when a node dies, and redis-py, ioredis and rueidis then wait for a redirect. Their `SCAN` and `DBSIZE` go to the nodes in the map,
   so after any restart they would miss that node's keys for ever. That is a commoner wrong answer than the one that we were fixing. This is from reading, and was not run.
 - **We meant a lesson to last as long as its connection.** It would then name a dead node for ever, and two nodes could send a client to each other.
 - **Closing the connection when a lesson must end** would keep the proof whole. But other slots' commands of that pipeline may have run, and libraries would [send those again](w07-pipelines-sent-again.md).
 - Our first test of libraries failed on the old code for only one of nine, since redirects were too quick to meet a handover. With slower stubs, each of the nine has failed there.
+- That test then failed once on the new code. Its stubs ignored deadlines, so one that had stalled went on with a run that had been given up. A stall of 400 ms gave the same order in 8 runs of 8. The stubs now refuse late writes, as nodes do.
 
 ## What is left
 
 - A lesson lapses by a timer, and nothing else can end it. A late packet of the old pipeline and a new command are the same bytes at the same time, and only the dead leader knew whether the redirect had been followed. The node must serve both, refuse both for ever, or close. So a pipeline still loses its order if it is redirected by one, then stalls for half a second, and the leader changes meanwhile. `resp.TestKnownW18APipelineThatStallsBetweenARedirectAndAChangeOfLeaderLosesItsOrder` shows it.
 - A library that changes its map between two commands for which it has not waited puts them on two connections. No server can order those.
+- For a second after a node has begun to lead, or five for a client that only writes, a scan can miss keys that the same client has just written there.
 - The leader charges forwarded commands to their user, and to the forwarding node's address. Without passwords, a client can so pass for several, as it can through several gateways.
 
 ## What it cost

@@ -12,6 +12,6 @@ itself go-redis is never redirected at all. That is the one use of a library's n
 
 **What it costs.** A client that only watches no longer learns of a new leader by itself. After `NOTAPPLIED` it must read the key outside a transaction, which is redirected, or in go-redis call `ReloadState`. A gateway needs neither.
 
-**Since then,** nodes [forward](steering.md) such connections. That removed this cost, and the last use of a library's name.
+**Since then,** nodes [forward](steering.md) such connections. That removed this cost.
 
 **Tests.** `resp.TestNoStepOfAWatchedTransactionIsRedirected` and `clients.TestGoRedisIsNeverToldOfASaleThatDidNotRun`. `clients.TestNoLibrarySellsASeatTwiceWithWatch` shows that each cluster client finds the new leader in that way.

@@ -53,7 +53,7 @@ func testOrder(t *testing.T, library buyerLibrary) {
 		mu.Unlock()
 		switch {
 		case !slices.IsSorted(order) || len(slices.Compact(slices.Clone(order))) < len(order):
-			t.Fatalf("the writes applied in the order %v", order)
+			t.Fatalf("with the result %v, the writes applied in the order %v", err, order)
 		case len(order) == fillWrites:
 			whole++
 		case try > 20:

@@ -150,6 +150,9 @@ func (n *stubNode) Submit(requests []*kv.Request) {
 	for _, req := range requests {
 		time.Sleep(n.slowness)
 		outcome := n.fate(req.Slot)
+		if outcome == kv.Done && req.StartBy != 0 && n.Now() >= req.StartBy {
+			outcome = kv.Late
+		}
 		if outcome == kv.Done || outcome == kv.Unknown {
 			var tx kv.Txn
 			tx.Begin(kv.Basis{Keys: &n.table, Erasures: new(kv.Erasures), Next: kv.Seq(n.writes + 1), Now: kv.Times{Wall: 1_800_000_000_000_000}})
@@ -227,7 +230,10 @@ func TestNoReplyMakesAStockClientRunAWriteAgain(t *testing.T) {
 	}
 }
 
-func TestClusterClientsLeaveALeaderThatIsCutOff(t *testing.T) {
+func TestClusterClientsLeaveALeaderThatIsCutOff(t *testing.T)        { testLeaving(t, true) }
+func TestClusterClientsLeaveTheSmallerSideOfAPartition(t *testing.T) { testLeaving(t, false) }
+
+func testLeaving(t *testing.T, stranded bool) {
 	t.Parallel()
 	shareOneSlot(t)
 	for _, c := range callers {
@@ -244,7 +250,7 @@ func TestClusterClientsLeaveALeaderThatIsCutOff(t *testing.T) {
 			devtest.Must(t, err)
 			old.with(func() {
 				old.fate = func(int) kv.Outcome { return kv.NoQuorum }
-				old.routes = &meta.Routes{State: old.routes.State, Leaders: old.routes.Leaders, Stranded: true}
+				old.routes = &meta.Routes{State: old.routes.State, Leaders: []meta.Route{{Node: old.id, Epoch: 1, Adrift: true}}, Stranded: stranded}
 			})
 			heir.with(func() {
 				heir.routes = &meta.Routes{State: heir.routes.State, Leaders: []meta.Route{{Node: heir.id, Epoch: 2}}}

@@ -16,6 +16,8 @@ func (c *Core) Routes() *meta.Routes {
 			routes.Leaders = nil
 			break
 		}
+		h := c.peer(quorum.EnsembleID(i))
+		routes.Leaders[i].Adrift = h != nil && h.Route().Node == 0 && h.Members().Has(c.cfg.Self)
 	}
 	routes.Stranded = len(c.hosted) > 0
 	for _, h := range c.hosted {

@@ -49,4 +49,6 @@ type Route struct {
 	// Epoch is the number of the latest epoch known to have led, so that clients can tell
 	// the newer of two maps.
 	Epoch uint64
+	// Adrift is set if this node has a peer of the ensemble, which can reach neither a leader nor a majority. Node is then a guess.
+	Adrift bool
 }

@@ -45,6 +45,6 @@ func TestNothingIsForwardedToALeaderThatKnowsNoAnnouncements(t *testing.T) {
 	f.node.Meta().Node(other).Versions = compat.FirstStanding
 	f.node.giveAway(3)
 	f.dial().script("SET a 1 => MOVED...")
-	f.dial().watcher().script("WATCH a => NOTAPPLIED the slot's leader runs an earlier release...")
+	f.dial().watcher().script("WATCH a => NOTAPPLIED the slot's leader runs an earlier release...\nUNWATCH => OK\nGET a => MOVED...")
 	f.expectForwarded()
 }

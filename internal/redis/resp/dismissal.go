@@ -48,9 +48,9 @@ func (d *dismissal) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 	if d.routes == nil && !d.begin(s, routes) {
 		return nil
 	}
-	mayRedirect, to := c.mayBeRedirected(), d.destination(s.Backend.Self(), at)
-	if earlier, bound := c.local.lessons.bySlot[at]; bound && c.forwarder.received.Sub(earlier.lastUsed) <= quietAfterRedirect {
-		mayRedirect = mayRedirect && to == earlier.leader
+	mayRedirect, to := mayBeRedirected(c), d.destination(s.Backend.Self(), at)
+	if earlier, bound := c.local.lessons.bySlot[at]; bound && !earlier.isQuiet(c.forwarder.received) {
+		mayRedirect = mayRedirect && to == earlier.to
 	}
 	switch now := time.Now(); {
 	case !d.stranded && (to == s.Backend.Self() || c.guard.declared):
@@ -84,10 +84,18 @@ func (d *dismissal) begin(s *Server, routes *meta.Routes) bool {
 
 // destination returns self if there is no other.
 func (d *dismissal) destination(self quorum.NodeID, at int) quorum.NodeID {
-	state, id := d.routes.State, slot.Ensemble(at, len(d.routes.Leaders))
-	ensemble := state.Ensemble(quorum.EnsembleID(id))
-	if !d.stranded || ensemble == nil {
-		return d.routes.Leaders[id].Node
+	if d.stranded {
+		return otherPeer(d.routes, at, self, d.choice)
+	}
+	return routeOf(d.routes, at).Node
+}
+
+// otherPeer returns one of a slot's, or self if there is none.
+func otherPeer(routes *meta.Routes, at int, self quorum.NodeID, choice int) quorum.NodeID {
+	state := routes.State
+	ensemble := state.Ensemble(quorum.EnsembleID(slot.Ensemble(at, len(routes.Leaders))))
+	if ensemble == nil {
+		return self
 	}
 	others := slices.DeleteFunc(slices.Concat(ensemble.View.Old, ensemble.View.New), func(id quorum.NodeID) bool {
 		return id == self || state.Node(id) == nil
@@ -95,5 +103,5 @@ func (d *dismissal) destination(self quorum.NodeID, at int) quorum.NodeID {
 	if len(others) == 0 {
 		return self
 	}
-	return others[d.choice%len(others)]
+	return others[choice%len(others)]
 }

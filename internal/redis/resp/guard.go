@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -51,6 +52,8 @@ type guard struct {
 	// overlapped counts the two WATCH commands that last overlapped, less the MULTI and UNWATCH commands since. Each may be
 	// that of another caller, whose transaction would pass under the next watch.
 	overlapped int
+	// hasWatched is set from WATCH to UNWATCH.
+	hasWatched bool
 }
 
 // noteHandshake is told whether all that the connection has sent is its library's handshake.
@@ -90,8 +93,8 @@ func (s *session) admitTransaction() *wire.Error {
 	return nil
 }
 
-func (g *guard) noteWatch()   { g.refused = !g.declared }
-func (g *guard) noteUnwatch() { g.overlapped = max(g.overlapped-1, 0) }
+func (g *guard) noteWatch()   { g.refused, g.hasWatched = !g.declared, true }
+func (g *guard) noteUnwatch() { g.overlapped, g.hasWatched = max(g.overlapped-1, 0), false }
 
 // admitWrite returns the refusal of a call that is to be queued, or that a queued script makes, or nil.
 func (t *transaction) admitWrite(call *command.Call) *wire.Error {
@@ -129,9 +132,13 @@ func (t *transaction) confine(permit func(*command.Call) *wire.Error) func(*comm
 
 func (s *session) watching() bool { return s.multi != nil && s.multi.followsWatch() }
 
-// mayBeRedirected reports false if that could part a client from its watch. And go-redis reports success if its last attempt at a
-// watched transaction ends in a redirect, even after EXEC has replied null.
-func (s *session) mayBeRedirected() bool { return !s.heldToWatch() && !s.watching() }
+// mayBeRedirected reports false if a redirect of the call in hand could part a client from its watch. And go-redis reports success if
+// its last attempt at a watched transaction ends in one, even after EXEC has replied null. So unless the library is known to
+// be another, all up to UNWATCH counts as part of that.
+func mayBeRedirected(c *conn) bool {
+	mayBeGoRedis := c.card.library == "" || strings.HasPrefix(c.card.library, "go-redis")
+	return !c.watching() && !(c.guard.declared && c.guard.hasWatched && mayBeGoRedis)
+}
 
 // graceEnd returns until when a server that is shutting down goes on serving the connection.
 func (s *session) graceEnd(server *Server) time.Time {

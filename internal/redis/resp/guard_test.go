@@ -174,6 +174,15 @@ func TestNoStepOfAWatchedTransactionIsRedirected(t *testing.T) {
 	stranded.script(strings.Repeat("WATCH b => NOTAPPLIED too few...\n", 4))
 }
 
+func TestGoRedisIsNotRedirectedBetweenExecAndUnwatch(t *testing.T) {
+	f := start(t, Config{})
+	f.node.giveAway(3)
+	f.awaitTenure(settledAfter)
+	for _, opening := range []string{naming + "\nCLIENT SETINFO LIB-NAME go-redis(,go1.26) => OK", "HELLO 3 SETNAME keeps-watch => map..."} {
+		f.dial().script(opening + "\nWATCH b => OK\nMULTI => OK\nEXEC => []\nGET a => forwarded\nUNWATCH => OK\nGET a => MOVED...")
+	}
+}
+
 func TestAWaitIsForwardedLikeAnyRead(t *testing.T) {
 	node := &watchedNode{fakeNode: newFakeNode()}
 	f := &fixture{t: t}

@@ -2,10 +2,10 @@ package resp
 
 import (
 	"maps"
-	"slices"
+	"math/rand/v2"
 	"time"
 
-	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -14,91 +14,129 @@ import (
 // Most cluster clients reload their map only after a redirect. With none, they would pay for a hop for ever, and their scans would
 // leave out a node that was down when they last looked. So once a leader has settled, a connection that still needs forwarding is
 // given a lesson: one slot is redirected, with all of its later commands, so none of those overtakes the first.
+// If this node's peer is adrift, a lesson names another peer, which may be on the larger side of a partition.
 
 const (
 	// A read begins a lesson once its leader has lasted settledAfter. Until then nodes may disagree, and send clients to each other.
 	settledAfter = time.Second
-	// A write begins one only if the connection has been forwarded to an unchanged leader for lessonAfter. Most clients read
-	// meanwhile, and then no write of theirs is ever redirected.
+	// A write waits for lessonAfter. Most clients read meanwhile, and then no write of theirs is ever redirected.
 	lessonAfter = 5 * time.Second
 	// A client that has had mostLessons does not learn.
 	mostLessons = 64
 )
 
-var errLessonEnding = wire.Errorf(wire.TryAgain, "the slot's leader has changed just after a redirect, and this command must not overtake that one")
+var errLessonEnding = wire.Errorf(wire.TryAgain, "a command of this slot has just been redirected, and this one must not overtake it")
 
 // lessons are those of one connection, and belong to its goroutine.
 type lessons struct {
 	// served is set by its first command on keys.
 	served bool
+	// readsAhead is set if the lookahead has a read. Forwarded, a pipeline that mixes reads and writes takes a commit for each pair.
+	readsAhead bool
 	// routes is nil until a command has been forwarded. It is the node's as of since.
 	routes *meta.Routes
 	since  time.Time
 	bySlot map[int]lesson
 	swept  time.Time
-}
-
-// followRoutes keeps pastRoutes about settledAfter old, until the shutdown.
-func (s *Server) followRoutes() {
-	const samples = 4
-	recent := slices.Repeat([]*meta.Routes{s.pastRoutes.Load()}, samples)
-	for i := 0; wait.For(s.life, settledAfter/samples); i = (i + 1) % samples {
-		s.pastRoutes.Store(recent[i])
-		recent[i] = s.Backend.Routes()
-	}
+	// refers changes with each input that meets a peer which is adrift, so that no client is sent round for ever.
+	refers   bool
+	adriftAt time.Time
 }
 
 type lesson struct {
-	leader   quorum.NodeID
-	lastUsed time.Time
+	to              quorum.NodeID
+	began, lastUsed time.Time
+	adrift          bool
 }
 
-// lapsed reports whether the slot may be served again. It must be in the end, since the leader that the lesson names may have died.
-func (l lesson) lapsed(routes *meta.Routes, at int, now time.Time) bool {
-	return routeOf(routes, at).Node != l.leader && now.Sub(l.lastUsed) > quietAfterRedirect
+// holds reports whether the lesson's redirect is still the one to give.
+func (l lesson) holds(route meta.Route, now time.Time) bool {
+	if l.adrift {
+		return route.Adrift && now.Sub(l.began) < choiceLasts
+	}
+	return route.Node == l.to
 }
 
-// areOverdue is told of a command that could be forwarded. It reports whether that should begin a lesson even if it writes.
-func (all *lessons) areOverdue(routes *meta.Routes, at int, now time.Time) bool {
+// lapsed reports whether the slot may be served again. It must be in the end, since the node that the lesson names may have died.
+func (l lesson) lapsed(route meta.Route, now time.Time) bool {
+	return !l.holds(route, now) && l.isQuiet(now)
+}
+
+func (l lesson) isQuiet(now time.Time) bool { return now.Sub(l.lastUsed) > quietAfterRedirect }
+
+// check returns a redirect or a refusal, unless the request in hand may be served.
+func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
+	node, route, now := c.server.Backend, routeOf(routes, at), c.forwarder.received
+	away, first := ledElsewhere(node, routes, at), !all.served
+	all.served = true
+	l, bound := all.bySlot[at]
+	if !away && !route.Adrift && !bound {
+		return nil
+	}
+	mayRedirect := mayBeRedirected(c)
+	if bound && (l.lapsed(route, now) || !mayRedirect && l.isQuiet(now)) {
+		delete(all.bySlot, at)
+		l, bound = lesson{}, false
+	}
+	if route.Adrift && !now.Equal(all.adriftAt) {
+		all.refers, all.adriftAt = !all.refers && !all.adriftAt.IsZero(), now
+	}
+	switch {
+	case bound:
+	case route.Adrift:
+		if mayRedirect && all.refers && node.Confirmed() && all.haveRoom(routes, now) {
+			l = lesson{to: otherPeer(routes, at, node.Self(), rand.Int()), began: now, adrift: true}
+		}
+	case !away:
+	case !takesAnnouncements(routes, at) && !mayRedirect:
+		return ErrOldLeader
+	case !takesAnnouncements(routes, at), mayRedirect && all.isDue(c, routes, at, first) && all.haveRoom(routes, now):
+		l.to, all.routes = route.Node, nil
+	}
+	switch {
+	case l.to == 0 || l.to == node.Self():
+		return nil
+	case route.Adrift && l.adrift && !all.refers:
+		return failures[kv.NoQuorum]
+	case !mayRedirect || !l.holds(route, now):
+		if route.Adrift {
+			return failures[kv.NoQuorum]
+		}
+		return errLessonEnding
+	}
+	if all.bySlot == nil {
+		all.bySlot = make(map[int]lesson)
+	}
+	l.lastUsed = now
+	all.bySlot[at] = l
+	return c.server.redirect(routes.State, at, l.to)
+}
+
+// isDue reports whether the request in hand, which could be forwarded, should begin a lesson instead.
+func (all *lessons) isDue(c *conn, routes *meta.Routes, at int, first bool) bool {
+	now := c.forwarder.received
 	if all.routes == nil || routeOf(all.routes, at) != routeOf(routes, at) {
 		all.routes, all.since = routes, now
 	}
-	return now.Sub(all.since) >= lessonAfter
+	lasted, onceOwn := c.server.tenures.of(routes, at, now)
+	switch {
+	case c.local.steering.forwarding.Load() > 0:
+		return false // With a new map, the client's next commands could overtake those.
+	case !c.call.Spec.Writes && !c.inMulti():
+		return first || lasted >= settledAfter // A new connection's first read may be asking who leads.
+	case all.readsAhead && lasted >= settledAfter:
+		return true
+	}
+	// Unless an old map may have named this node, the time counts from when the client came.
+	return onceOwn && lasted >= lessonAfter || now.Sub(all.since) >= lessonAfter
 }
 
 func (all *lessons) haveRoom(routes *meta.Routes, now time.Time) bool {
 	if len(all.bySlot) >= mostLessons && now.Sub(all.swept) > quietAfterRedirect {
-		maps.DeleteFunc(all.bySlot, func(at int, l lesson) bool { return l.lapsed(routes, at, now) })
+		maps.DeleteFunc(all.bySlot, func(at int, l lesson) bool { return l.lapsed(routeOf(routes, at), now) })
 		all.swept = now
 	}
 	return len(all.bySlot) < mostLessons
-}
-
-// begin starts a lesson, unless the slot has one.
-func (all *lessons) begin(routes *meta.Routes, at int, now time.Time) {
-	all.routes = nil
-	if all.bySlot == nil {
-		all.bySlot = make(map[int]lesson)
-	}
-	if _, has := all.bySlot[at]; !has {
-		all.bySlot[at] = lesson{routeOf(routes, at).Node, now}
-	}
-}
-
-// bind reports whether a lesson keeps a command from being served. If so it must go to the given node, or be refused if that is zero.
-func (all *lessons) bind(routes *meta.Routes, at int, now time.Time) (to quorum.NodeID, bound bool) {
-	switch l, has := all.bySlot[at]; {
-	case !has:
-		return 0, false
-	case l.lapsed(routes, at, now):
-		delete(all.bySlot, at)
-		return 0, false
-	case routeOf(routes, at).Node != l.leader:
-		return 0, true
-	default:
-		all.bySlot[at] = lesson{l.leader, now}
-		return l.leader, true
-	}
 }
 
 func (all *lessons) has(at int) bool {

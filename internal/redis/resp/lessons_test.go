@@ -2,10 +2,13 @@ package resp
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
@@ -22,20 +25,64 @@ func taught(t *testing.T) (c *testClient, redirected time.Time) {
 	return c, redirected
 }
 
+// awaitTenure waits until the server knows that the route of the key a has lasted so long.
+func (f *fixture) awaitTenure(least time.Duration) {
+	f.await("the leader has settled", func() bool {
+		lasted, _ := f.tenures.of(f.node.Routes(), slot.Of("a"), time.Now())
+		return lasted > least
+	})
+}
+
+func TestAWatcherLearnsFromAReadOutsideItsTransactions(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial().watcher()
+	c.script("WATCH a => OK\n" + sale)
+	f.node.giveAway(3)
+	f.awaitTenure(settledAfter)
+	c.send("GET a", "WATCH a")
+	c.expect("MOVED...", "NOTAPPLIED...")
+}
+
+// The node is on the smaller side of a partition, where its other ensembles still have a majority.
+func TestASlotThatIsAdriftIsReferredToOnePeer(t *testing.T) {
+	f := start(t, Config{})
+	f.node.strand()
+	f.node.with(func() {
+		routes := &meta.Routes{State: f.node.routes.State, Leaders: slices.Clone(f.node.routes.Leaders)}
+		routes.Leaders[0].Adrift = true
+		f.node.routes = routes
+	})
+	f.onward.refuses.Store(true)
+	c, redirects := f.dial(), map[string]bool{}
+	for range 8 {
+		c.script("SET b 1 => NOTAPPLIED too few...")
+		c.send("SET b 2", "SET b 3")
+		redirects[c.reply()], redirects[c.reply()] = true, true
+	}
+	if len(redirects) != 1 || !redirects["MOVED 3300 10.0.0.2:7379"] && !redirects["MOVED 3300 10.0.0.3:7379"] {
+		t.Errorf("every other pipeline is answered %v", redirects)
+	}
+}
+
 func TestOneReadCorrectsAnOldMapOnceTheLeaderHasSettled(t *testing.T) {
 	t.Parallel()
 	f := start(t, Config{})
 	early, reader, writer := f.dial(), f.dial(), f.dial()
 	early.script("GET a => nil")
 	reader.script("GET a => nil")
+	f.awaitTenure(0)
 	f.node.giveAway(3)
 	early.script("GET a => forwarded")
 	f.dial().script("GET a => MOVED...")
-	f.await("the leader has settled", func() bool { return f.pastRoutes.Load() == f.node.Routes() })
+	f.awaitTenure(settledAfter)
 	reader.script("GET a => MOVED...")
+	mixer := f.dial()
+	mixer.send("SET a 1", "GET a")
+	mixer.expect("MOVED...", "MOVED...")
 	writer.script("SET a 1 => forwarded")
 	time.Sleep(lessonAfter)
 	writer.script("SET a 2 => MOVED...")
+	f.dial().script("SET a 3 => MOVED...")
 }
 
 func TestAClientWithAnOldMapIsRedirectedInTheEndAndNotOvertaken(t *testing.T) {

@@ -41,12 +41,14 @@ func (l *local) prepare(a *lookahead) {
 		awaited.add(req.Slot)
 	}
 	plainSoFar := l.readsPlainly()
+	l.lessons.readsAhead = false
 	for i := range a.requests {
 		p := &a.requests[i]
 		plainSoFar = plainSoFar && p.plain()
 		if !p.hasKeys() {
 			continue
 		}
+		l.lessons.readsAhead = l.lessons.readsAhead || !p.call.Spec.Writes
 		id := quorum.EnsembleID(slot.Ensemble(p.slot, cluster.Ensembles))
 		if plainSoFar && p.listing != 0 && !awaited.has(p.slot) && c.mayName(p) && l.mayLookUp(p) && a.addLookup(p, id) {
 			continue

@@ -146,8 +146,7 @@ func NewServer(c Config) *Server {
 	s.turnstiles.ledger = c.Ledger
 	if c.Embed != nil && s.isNode() {
 		s.onward = c.Embed(s)
-		s.pastRoutes.Store(new(meta.Routes))
-		go s.followRoutes()
+		go s.tenures.follow(s.life, c.Backend)
 	}
 	return s
 }

@@ -30,7 +30,7 @@ type helm struct {
 	onward          Onward
 	forwardedWrites forwardedWrites
 	heldWrites      heldWrites
-	pastRoutes      atomic.Pointer[meta.Routes]
+	tenures         tenures
 	leaving         atomic.Bool // set by Dismiss
 }
 
@@ -38,6 +38,8 @@ type helm struct {
 type steering struct {
 	// bouncing counts the stays that have a firstBounced, and spares other requests the lock.
 	bouncing atomic.Int32
+	// forwarding is the sum of the stays' forwarded.
+	forwarding atomic.Int32
 
 	mu    sync.Mutex
 	stays map[int]stay
@@ -122,32 +124,10 @@ func steer(c *conn, at int) (executor, *wire.Error) {
 
 // sendAway returns a redirect or a refusal, unless the request in hand may be served.
 func sendAway(c *conn, routes *meta.Routes, at int) *wire.Error {
-	l, now := c.local, c.forwarder.received
-	if err := l.dismissal.check(c, routes, at); err != nil {
+	if err := c.local.dismissal.check(c, routes, at); err != nil {
 		return err
 	}
-	old, first := c.server.pastRoutes.Load(), !l.lessons.served
-	l.lessons.served = true
-	away := ledElsewhere(c.server.Backend, routes, at)
-	if away && !takesAnnouncements(routes, at) {
-		if !c.mayBeRedirected() {
-			return ErrOldLeader
-		}
-		l.lessons.begin(routes, at, now)
-	} else if away && c.mayBeRedirected() && !l.steering.busy() {
-		// A new connection's first read may be asking who leads.
-		settled := first || routeOf(old, at) == routeOf(routes, at)
-		due := l.lessons.areOverdue(routes, at, now) || settled && !c.call.Spec.Writes && !c.inMulti()
-		if due && l.lessons.haveRoom(routes, now) {
-			l.lessons.begin(routes, at, now)
-		}
-	}
-	if to, bound := l.lessons.bind(routes, at, now); bound && to == 0 {
-		return errLessonEnding
-	} else if bound {
-		return c.server.redirect(routes.State, at, to)
-	}
-	return nil
+	return c.local.lessons.check(c, routes, at)
 }
 
 // ErrOldLeader refuses a command that can be neither forwarded nor redirected.
@@ -242,6 +222,7 @@ func (g *steering) join(s *submitted) {
 }
 
 func (st *stay) countForwarded(s *submitted, more int) {
+	s.conn.local.steering.forwarding.Add(int32(more))
 	if st.forwarded += more; s.op.writes {
 		s.conn.server.forwardedWrites.near(s.Slot).Add(int32(more))
 	}

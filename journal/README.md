@@ -229,7 +229,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R62](r62-replacement-that-pauses.md) | a replacement that paused while it was filled stayed almost empty |
 | [L6](l06-callers-without-a-name.md) | a caller that gives no name follows whichever cluster answers (open) |
 | [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |
-| [L4](l4-holds-end-in-parts.md) | a hold across slots ends in parts (partly open) |
+| [L4](l4-holds-end-in-parts.md) | a hold across slots ends slot by slot (open) |
 | [L9](l09-generations-that-leapt.md) | versions could repeat as the clock passed a generation that had leapt (partly open) |
 | [L10](l10-outvoted-clocks.md) | outvoted clocks prevailed after a loss (partly open) |
 | [L11, X5 and X6](l11-stuck-hang-up.md) | what a gateway could not see |

@@ -15,3 +15,17 @@ So the aim of 10 ms for holds is now missed. The fixes stay, since each prevents
 
 The causes were not separated. The likely ones are [the second sync of each commit](l23-the-end-of-the-log.md), [the followers' check of each write](l13-damaged-writes.md), [reading the log back](s34-damage-while-running.md) and [the accounts of a disk's room](disk-credit.md).
 Later fixes to baskets and watches are not in these figures. [The gateway's cost](admission.md#what-it-cost) was measured apart.
+
+## With the queue for marks, forwarding nodes and owned replies
+
+The same runs were made of 8c2502a0, on a host that was busier, so only the two columns can be compared. The second run of 8c2502a0 waited longest for its processors.
+
+| Measure | 0.3.0 | 8c2502a0 |
+|---|---|---|
+| Full on-sale: hold p99, ms | 7.49, 8.57, 6.85 | 8.96, 13.44, 11.26 |
+| Hold p50, ms | 3.01, 2.65, 2.62 | 3.36, 4.86, 2.94 |
+| Read p99, ms | 3.55, 4.29, 3.36 | 5.89, 7.74, 10.49 |
+| Peak of writes, thousand a second | 354, 341, 353 | 303, 242, 310 |
+| Server CPU for each of those, µs | 31.9, 32.4, 32.5 | 36.2, 39.3, 36.1 |
+
+A write costs 12% more CPU than in 0.3.0, as it did before these changes. These loads have no baskets, gateways or stock clients, which is where the changes cost most. Each has its own figures: [the queue](one-order-of-waiting.md), [placing](s55-baskets-starve-subscribers.md), [the fence](fence-that-waits.md) and [steering](steering.md).

@@ -26,3 +26,7 @@ So only requests that were not placed make writes join. Nothing new is stored or
 They are in `lab/sim/hindsight_test.go`. `TestNoChainOfNewPoolsOrEndingTimersHoldsAWatcherBack` has six kinds of chain. `TestAWatchedPoolComesAndGoesWithItsClaims` interleaves takes, confirms, releases and expiries at random, and checks every copy.
 
 In the same sale, on three cores, plain writes came after a median of 0.07 s and at worst 0.85 s, in 10,199 messages. The leader copies the value of each placed key that has a timer. A subscriber of a pool that `OF` has made now waits for marks on its claims even if it has firm ones, and those requests take the commits of placing.
+
+## What it broke
+
+An independent test found that a subscriber kept 16 of 1,032 ended pools for good, when their releases were joined with a request that had not been placed. The correction of a pool took all the joined entries for those of the last write, and so removed a delete that it had put in earlier. Each write is now corrected before the earlier ones are put in front of it (`watch.TestAPoolThatEndsAmongJoinedWritesIsDeleted`).

@@ -40,7 +40,8 @@ type heldWrite struct {
 	// first is below seq if it has taken in earlier writes. MadeAt is when that one was made.
 	first, seq kv.Seq
 	madeAt     mono.Time
-	entries    []byte
+	// earlier has the entries of those writes, apart from its own until its pools have been corrected.
+	earlier, entries []byte
 	// doubts counts those that began here, and have not ended.
 	doubts int
 	// until is the earliest write with which its message may end.
@@ -204,13 +205,16 @@ func (b *backlog) next() *heldWrite {
 			b.pools.correct(w)
 			b.bytes += len(w.entries)
 		}
+		if w.earlier != nil {
+			w.entries, w.earlier = append(w.earlier, w.entries...), nil
+		}
 		if w.first < w.seq && len(w.deferred) > 0 && deletesAny(w.entries, w.deferred) {
 			w.until = max(w.until, w.deferredTo) // A delete has its message's version, which would be above the key's next.
 		}
 		if w.until > w.seq {
 			later := b.writes[0]
 			later.first, later.madeAt = w.first, w.madeAt
-			later.entries, later.until = append(w.entries, later.entries...), max(w.until, later.until)
+			later.earlier, later.until = w.entries, max(w.until, later.until)
 			continue
 		}
 		if b.bytes -= len(w.entries); w.first < w.seq {

@@ -40,3 +40,21 @@ func TestNoJoinedDeleteGetsAVersionAboveThatOfItsKeysNextWrite(t *testing.T) {
 		t.Errorf("message %d is %q", w.seq, w.entries)
 	}
 }
+
+func TestAPoolThatEndsAmongJoinedWritesIsDeleted(t *testing.T) {
+	pool := "limit"
+	turn := func(version kv.Seq) kv.DoubtEvent {
+		return kv.DoubtEvent{Doubt: &kv.Doubt{Keys: []string{pool}}, Kind: kv.PoolTurns,
+			Pool: &kv.PoolTurn{Shown: kv.Entry{Key: []byte(pool), Version: version}, Hangs: version != 0}}
+	}
+	b, unplaced, release := newBacklog(""), new(kv.Doubt), &kv.Doubt{Keys: []string{"claim", pool}, Placed: true}
+	released := applied(release, "claim")
+	released[0].Marked[0].Base = kv.Hidden{Present: true, Pool: &pool}
+	b.add(2, 1, nil, []kv.DoubtEvent{{Doubt: unplaced, Kind: kv.DoubtBegins}})
+	b.add(3, 1, nil, []kv.DoubtEvent{{Doubt: release, Kind: kv.DoubtBegins}, turn(1)})
+	b.add(4, 1, kv.Entry{Key: []byte("claim")}.Append(kv.Entry{Key: []byte(pool)}.Append(nil)), append(released, turn(0)))
+	b.add(5, 1, kv.Entry{Key: []byte("seat"), Version: 2}.Append(nil), applied(unplaced, "seat"))
+	if w := b.next(); w.seq != 5 || !deletesAny(w.entries, []string{pool}) || b.bytes != 0 {
+		t.Errorf("message %d is %q, and %d bytes are left", w.seq, w.entries, b.bytes)
+	}
+}

@@ -61,6 +61,16 @@ func TestAStuckMarkStopsOnlyTheScansAndFrozenCopiesThatDependOnIt(t *testing.T) 
 	})
 }
 
+func TestAScanWaitsForAPoolThatIsBothGuardedAndBeingMade(t *testing.T) {
+	t.Parallel()
+	line := func(*story) string { return "CAS.DO a IFVER {b}pool 0 TAKE {b}pool {b}claim 1 OF 5" }
+	withStuckRequest(t, line, func(s *story, read func(opFunc) bool) {
+		wanted := func(key []byte) bool { return string(key) == "{b}pool" }
+		served := read(func(tx *kv.Txn) { kv.Names{Txn: tx, Wanted: wanted}.Scan(0, math.MaxInt, func(kv.Entry) {}) })
+		s.require(!served, "the scan has passed the pool")
+	})
+}
+
 // readsFrozen reports whether a script could answer with what it reads of a key in a frozen copy.
 func readsFrozen(frozen kv.Basis, key string) bool {
 	var draft kv.Draft

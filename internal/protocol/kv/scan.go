@@ -44,13 +44,14 @@ func (ns Names) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
 
 // mayComeOrGo reports whether it hangs on an undecided request if the key is present.
 func (e *Entry) mayComeOrGo(tx *Txn) bool {
-	if e.isPool() {
-		var p pool
-		if p.readSums(*e); p.lasting || !p.isUndecided() {
-			return false
+	if e.Kind == Plain {
+		return false
+	}
+	var p pool
+	if p.readIfFragile(*e) {
+		if p.read(tx, e.unmarked()); p.mayBeAbsent() {
+			return true
 		}
-		p.read(tx, *e)
-		return p.mayBeAbsent()
 	}
 	if !e.isMark() {
 		return false

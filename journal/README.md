@@ -244,6 +244,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L31](l31-reads-among-baskets.md) | reads had no turn among baskets |
 | [L32](l32-a-frozen-leader-and-a-cut.md) | a frozen leader held up a follower (partly open) |
 | [L37](l37-memory-beyond-the-limit.md) | a node could outgrow its memory limit (partly open) |
+| [L55](l55-stalled-disk-and-restart.md) | a restart loses the time for which the disk was stalled (open) |
 | [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |
 | [L74, L75 and L80](l74-late-holds-passed.md) | the checks let holds end late, and excused too much after a disaster |
 | [L76](l76-commit-by-the-view-before.md) | the simulator accepted a commit by the view before |

@@ -19,3 +19,5 @@
 **Cost.** One more round trip to the node, and one to the root's leader. Such a refusal can take 12 s longer. Nodes of 0.3.0 ignore the deadline.
 
 **What no design can close.** A node may act in time, and freeze before it has told anybody. To all others that looks just like a node that froze before the request came. So, as with any write that times out, the change shows only when that node or the root is back, and a refusal of `recover` says so. A command that is killed leaves its request up to 11 s.
+
+**A hop that it missed.** An independent test froze a home's leader as `tutti resolve` reached it. The command failed with "nothing has changed", and the verdict was stored when the machine woke. Each hop had its own copy of the steps, and this one lacked them. All now go through `passOn` (`admin.TestAVerdictLapsesOnItsWayToTheHome`).

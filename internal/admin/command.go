@@ -299,14 +299,11 @@ func (s *Server) petition(ctx context.Context, p petition) (*meta.State, error) 
 }
 
 // send passes an operator's deadline on, since the root's leader may be paused too.
-func (p petition) send(ctx context.Context, caller rpc.Caller, to string, decided *meta.Revision) (err error) {
-	var query string
-	if p.Join == nil && p.Command.Verb != catchUp {
-		if query, err = deadlineAt(ctx, caller, to, peerClockPath); err != nil {
-			return err
-		}
+func (p petition) send(ctx context.Context, caller rpc.Caller, to string, decided *meta.Revision) error {
+	if p.Join != nil || p.Command.Verb == catchUp {
+		return caller.Call(ctx, to, peerCommandPath, p, decided)
 	}
-	return caller.Call(ctx, to, peerCommandPath+query, p, decided)
+	return passOn(ctx, caller, to, peerCommandPath, p, decided)
 }
 
 // guessRoot alternates between the likeliest leader and any other of the root's peers.

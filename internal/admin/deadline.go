@@ -40,6 +40,15 @@ func deadlineAt(ctx context.Context, caller rpc.Caller, node, clock string) (que
 	return fmt.Sprintf("?%s="+deadlineFormat, deadlineParameter, reading.Boot, until), checkDeadline(ctx)
 }
 
+// passOn sends a change to another node, where it lapses before ctx's deadline.
+func passOn(ctx context.Context, caller rpc.Caller, node, path string, in, out any) error {
+	query, err := deadlineAt(ctx, caller, node, peerClockPath)
+	if err != nil {
+		return err
+	}
+	return caller.Call(ctx, node, path+query, in, out)
+}
+
 // withDeadline puts a request's deadline, if it has one, in its context.
 func withDeadline(clock func(*http.Request) (clockReading, error), next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

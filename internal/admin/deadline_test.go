@@ -9,6 +9,8 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -55,5 +57,21 @@ func TestARequestLapsesAtEveryNodeThatItIsPassedTo(t *testing.T) {
 		if cancel(); (err != nil) != c.lapses || err != nil && err.Error() != errLapsed.Error() {
 			t.Errorf("after %s, a request that had an hour gives %v", what, err)
 		}
+	}
+}
+
+func TestAVerdictLapsesOnItsWayToTheHome(t *testing.T) {
+	var clock stoppedClock
+	mux := http.NewServeMux()
+	mux.Handle(peerClockPath, rpc.Get(clock.read))
+	mux.HandleFunc(peerVerdictPath, func(http.ResponseWriter, *http.Request) { t.Error("the home is given the verdict") })
+	home := serving(t, func(w http.ResponseWriter, r *http.Request) {
+		clock.now.Add(int64(time.Hour))
+		withDeadline(clock.read, mux).ServeHTTP(w, r)
+	})
+	s := resolver{&Server{cfg: Config{Peers: rpc.NewCaller(nil)}}}
+	q := &inquest{ensembles: 1, leaders: map[quorum.EnsembleID]*meta.Node{0: {PeerAddr: home.HTTP()}}}
+	if err := s.deliver(t.Context(), q, participant.Verdict{Apply: true}); err == nil || err.Error() != errLapsed.Error() {
+		t.Errorf("a verdict that is an hour late gives %v", err)
 	}
 }

@@ -39,12 +39,7 @@ func (s *Server) refoundRoot(ctx context.Context, req refoundRequest) (done stru
 	case members[0] != n.Self():
 		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 		defer cancel()
-		to := n.Meta().Node(members[0]).PeerAddr
-		query, err := deadlineAt(ctx, s.peers(), to, peerClockPath)
-		if err != nil {
-			return done, err
-		}
-		return done, s.peers().Call(ctx, to, peerRefoundPath+query, req, nil)
+		return done, passOn(ctx, s.peers(), n.Meta().Node(members[0]).PeerAddr, peerRefoundPath, req, nil)
 	}
 	if err := checkDeadline(ctx); err != nil {
 		return done, err

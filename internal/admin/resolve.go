@@ -127,7 +127,7 @@ func (s resolver) resolve(ctx context.Context, req resolveRequest) (done struct{
 		return done, err
 	}
 	if unheard := q.unresolved().Unheard; unheard > 0 {
-		return done, fmt.Errorf("nothing has changed, because the request may have more keys in the ensembles that have not answered, which are %d; see `tutti status`", unheard)
+		return done, fmt.Errorf("no verdict can be given now, because the request may have more keys in the ensembles that have not answered, which are %d; see `tutti status`", unheard)
 	}
 	if i := slices.IndexFunc(q.doubts, func(d participant.Doubt) bool { return hex.EncodeToString(d.ID[:]) == req.ID }); i >= 0 {
 		err = s.deliver(ctx, q, participant.Verdict{Commit: q.doubts[i].Commit, Apply: req.Apply})
@@ -140,11 +140,14 @@ func (s resolver) deliver(ctx context.Context, q *inquest, v participant.Verdict
 	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 	home := q.leaders[quorum.EnsembleID(slot.Ensemble(v.Home, q.ensembles))]
-	return s.peers().Call(ctx, home.PeerAddr, peerVerdictPath, v, nil)
+	return passOn(ctx, s.peers(), home.PeerAddr, peerVerdictPath, v, nil)
 }
 
 // store runs on the home's leader.
 func (s resolver) store(ctx context.Context, v participant.Verdict) (done struct{}, err error) {
+	if err := checkDeadline(ctx); err != nil {
+		return done, err
+	}
 	if err = s.run(ctx, slot.Ensemble(v.Home, s.node.Load().Ensembles()), &v); err == nil && v.Contradicted {
 		err = rpc.Refuse("the request has been given the opposite verdict, which stands")
 	}

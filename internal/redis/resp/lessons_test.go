@@ -108,3 +108,16 @@ func TestKnownW18APipelineThatStallsBetweenARedirectAndAChangeOfLeaderLosesItsOr
 	}
 	knownbug.Expect(t, "W18", wrong)
 }
+
+// The client's map has only this node, since the other was down when it looked.
+func TestKnownW90AClientWithAnOldMapDoesNotCountAKeyThatItHasJustWritten(t *testing.T) {
+	f := start(t, Config{})
+	f.node.giveAway(3)
+	c := f.dial()
+	c.send("SET a 1", "DBSIZE")
+	var wrong error
+	if written, count := c.reply(), c.reply(); written == "forwarded" && count == "0" {
+		wrong = errors.New("the write was forwarded, no redirect corrected the map, and the count leaves the key out")
+	}
+	knownbug.Expect(t, "W90", wrong)
+}

@@ -66,6 +66,24 @@ func TestAWatcherSeesAKeyThatBeginsAndEndsUnderItsMark(t *testing.T) {
 	}
 }
 
+func TestASecondWatchersSnapshotLacksAPoolThatTheFirstHasSeenEnd(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		s.exchange("CAS.DO {b}request TAKE {b}p {b}p0 1 OF 6")
+		first := s.watchPools()
+		first.history()
+		_, release := s.coordinate("CAS.DO d DEL {b}p0 DEL a", upToTheDecision)
+		s.coordinate("CAS.DO {d}2 TAKE {b}p {b}p1 1 OF 6 DEL {a}2", upToTheDecision)
+		release(9 * stepsInAll)
+		first.history()
+		s.require(!first.keys["p"] && !s.unmarked(), "the story needs the pool to end while the take is undecided")
+		second := s.watchPools()
+		second.history()
+		s.require(s.within(time.Minute, s.unmarked), "the marks stay")
+		s.require(second.history() == "[request]", "the second watcher has had %s", second.history())
+	})
+}
+
 // watchPools checks that each copy has the pools p and q just if it has any of their claims, and that each item is news.
 func (s *story) watchPools() *rowWatcher {
 	w, versions, last := s.watchRow(), map[string]uint64{}, uint64(0)

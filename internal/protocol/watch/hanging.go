@@ -35,6 +35,22 @@ func (w *heldWrite) newsOf(pool string) *poolNews {
 	return w.pools[pool]
 }
 
+// asSent returns the pools that hang, as subscribers have them. The table may show them otherwise.
+func (h hanging) asSent() (entries []byte) {
+	for _, key := range slices.Sorted(maps.Keys(h)) {
+		switch p := h[key]; {
+		case p.turn == nil:
+		case p.sent == 0:
+			entries = kv.Entry{Key: []byte(key)}.Append(entries)
+		default:
+			e := p.turn.Shown
+			e.Version = p.sent
+			entries = e.Append(entries)
+		}
+	}
+	return entries
+}
+
 // correct takes in the next write, and rewrites its entries of the pools that hung before it or hang after it.
 func (h hanging) correct(w *heldWrite) {
 	for _, key := range slices.Sorted(maps.Keys(w.pools)) {

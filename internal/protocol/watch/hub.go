@@ -324,6 +324,9 @@ func (h *Hub) start(r *record) {
 		if waits {
 			t.unfinished = append(t.unfinished, t.recent)
 		}
+		if t.backlog != nil {
+			t.recent.amend(t.backlog.pools.asSent())
+		}
 	}
 	q.pin = &pin{most: r.pin.bytes + r.pin.most}
 	f.pinning = append(f.pinning, q)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // withStuckRequest runs a script while a request has marks in ensemble 0, and its home is down. The function that
@@ -38,6 +39,45 @@ func TestAStuckMarkWithADateKeepsNoOtherDateFromEnding(t *testing.T) {
 		s.require(read.outcome == kv.Done && read.reply == ":0\r\n", "the other key's read is %s, with %q", outcomeNames[read.outcome], read.reply)
 		s.require(s.exchange("EXISTS b").outcome == kv.Undecided, "the marked key is seen to end")
 	})
+}
+
+// endDateUnderHeir has a date fall due after a change of leader, behind the date of a stuck mark. It returns an error unless
+// that date ends. If passed is set, the first leader has ended a date between the two.
+func endDateUnderHeir(t *testing.T, passed bool) (failure error) {
+	withStuckRequest(t, func(s *story) string {
+		now := s.timeOfDay() / 1000
+		s.exchange(fmt.Sprint("SET b ann PXAT ", now+1000))
+		s.exchange(fmt.Sprint("SET {c}between bob PXAT ", now+1200))
+		s.exchange(fmt.Sprint("SET c cy PXAT ", now+5000))
+		return "CAS.DO a PERSIST b"
+	}, func(s *story, _ func(opFunc) bool) {
+		if passed {
+			s.pass(1300 * ms)
+			s.require(s.exchange("EXISTS {c}between").reply == ":0\r\n", "the first leader has not passed the mark's date")
+		}
+		old := s.leader(0)
+		old.crash()
+		old.boot()
+		s.pass(5100 * ms)
+		s.awaitLeader()
+		if read := s.exchange("EXISTS c"); read.outcome != kv.Done || read.reply != ":0\r\n" {
+			failure = fmt.Errorf("the other key's read is %s, with %q", outcomeNames[read.outcome], read.reply)
+		}
+		s.require(s.exchange("EXISTS b").outcome == kv.Undecided, "the marked key is seen to end")
+	})
+	return failure
+}
+
+func TestANewLeaderHoldsNoDateBackForAMarkThatTheHorizonHasPassed(t *testing.T) {
+	t.Parallel()
+	if err := endDateUnderHeir(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownS79ANewLeaderHoldsDatesBackForAStuckMarkAheadOfTheHorizon(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "S79", endDateUnderHeir(t, false))
 }
 
 func TestAStuckMarkStopsOnlyTheScansAndFrozenCopiesThatDependOnIt(t *testing.T) {

@@ -138,6 +138,7 @@ func (m *marks) tick() mono.Time {
 func (m *marks) search() {
 	found := map[*unsettled][]unsettledEntry{}
 	m.cursor = m.lead.peer.Keys.Scan(m.cursor, searchedPerTick, func(e kv.Entry) {
+		m.dates.Meet(e, m.lead.expiry.horizon)
 		if e.IsUnsettled() && e.Version <= m.inherited {
 			found[m.listOf(&e)] = append(found[m.listOf(&e)], unsettledEntry{name: e.Key, seq: e.Version})
 		}
@@ -145,7 +146,9 @@ func (m *marks) search() {
 	for _, list := range []*unsettled{&m.parts, &m.commits} {
 		list.entries, list.gone = append(found[list], list.entries...), 0
 	}
-	m.searching = m.cursor != 0
+	if m.searching = m.cursor != 0; !m.searching {
+		m.dates.MetAll()
+	}
 }
 
 // TakeOverdue returns the committed parts and commits that their coordinators seem to have abandoned.

@@ -15,6 +15,8 @@ import (
 type MarkedDates struct {
 	// until has, for each date, when the last request that has marked it can no longer take effect.
 	until map[Wall]elapsed.Time
+	// passed has the inherited dates for which no mark has been met that the horizon has yet to end.
+	passed map[Wall]bool
 	// Released is for Basis.DatesReleased.
 	Released Wall
 }
@@ -22,11 +24,34 @@ type MarkedDates struct {
 // longestAttempt is a ticket's life, and a margin for the rates of two clocks.
 const longestAttempt = ticketLife + ticketLife/10
 
-// Inherit is for a new leader.
+// Inherit is for a new leader, which must go on to Meet all its entries.
 func (ds *MarkedDates) Inherit(keys *Table, now Times) {
+	ds.passed = map[Wall]bool{}
 	for _, date := range keys.undecided.dates {
 		ds.hold(date, now.Elapsed+longestAttempt)
+		ds.passed[date] = true
 	}
+}
+
+// Meet notes whether a mark's date has yet to end. The date alone does not tell, since a horizon ends only the keys that are older than itself.
+func (ds *MarkedDates) Meet(e Entry, h *Horizon) {
+	if !e.isMark() {
+		return
+	}
+	m := readMark(e)
+	for _, timed := range [...]Entry{m.base, m.intent} {
+		if !h.Ends(timed) {
+			delete(ds.passed, timed.Expiry.Due().Wall)
+		}
+	}
+}
+
+// MetAll gives up the inherited dates that the horizon has ended already. Holding those would protect nothing.
+func (ds *MarkedDates) MetAll() {
+	for date := range ds.passed {
+		delete(ds.until, date)
+	}
+	ds.passed = nil
 }
 
 // Note follows each change that a request has made.
@@ -42,6 +67,7 @@ func (ds *MarkedDates) hold(date Wall, until elapsed.Time) {
 	if ds.until == nil {
 		ds.until = map[Wall]elapsed.Time{}
 	}
+	delete(ds.passed, date)
 	ds.until[date], ds.Released = max(ds.until[date], until), min(ds.Released, date-1)
 }
 

@@ -185,7 +185,7 @@ func (f *follower) reaches(pin kv.Snapshot) bool {
 
 // checkPin requires just the writes that took effect, and had started by the instant. So whatever a client
 // had been shown by then is in the cut, and nothing that it can have done because of something that is not.
-// After a long window, it may lack a write that had started, but is later than all that clients had been shown.
+// After a long window, it may lack a write that had started, but is later than all that it has and that clients had been shown.
 func (b *backups) checkPin(p pinned, final map[int]kv.Seq) {
 	w, receipts := b.w, map[int]bool{}
 	for e := range p.keys.All() {
@@ -195,8 +195,12 @@ func (b *backups) checkPin(p pinned, final map[int]kv.Seq) {
 	}
 	l, shown := w.ledger(p.ensemble), kv.Seq(0)
 	for _, r := range l.requests {
-		if r.done() && r.endedAt <= p.instant {
+		answered := r.done() && r.endedAt <= p.instant
+		if answered {
 			shown = slices.Max(slices.Concat([]kv.Seq{shown}, r.seen, r.left))
+		}
+		if answered && r.wrote || receipts[r.id] {
+			shown = max(shown, r.version)
 		}
 	}
 	for _, r := range l.requests {

@@ -71,8 +71,14 @@ func (d *disaster) stopExcluded() {
 func (d *disaster) isTurnedAway(n *node) bool {
 	return n.awake() && n.meta.AwaitsCensus() && slices.ContainsFunc(d.nodesWhere((*node).awake), func(o *node) bool {
 		rec := o.meta.Node(n.id)
-		return rec != nil && rec.State == meta.Removed && !n.meta.MayBeOfEarlierEra(o.id)
+		return rec != nil && rec.State == meta.Removed && !n.meta.MayBeOfEarlierEra(o.id) && d.carries(n, o) && d.carries(o, n)
 	})
+}
+
+// carries reports whether a heartbeat would get from one node to another.
+func (d *disaster) carries(from, to *node) bool {
+	heartbeat := &packet{from: from, to: to, class: core.LeaseTraffic}
+	return !slices.ContainsFunc(d.cuts, func(c *cut) bool { return c.matches(heartbeat, nil) })
 }
 
 // forgetAbandonedEra has the operator begin again if no node is left that has heard of the new root.

@@ -7,3 +7,16 @@ An independent test had 50 connections pipeline scripts on keys of their own. An
 **The fix.** [A script holds up other keys](fence-that-refuses-nothing.md) only if it has been sent as an ordinary command, or has been sent and its caller has hung up. Those holds take 11 ms. The cost is that a key which a long script writes without naming it is protected only by a hang-up.
 
 **Tests.** `gateway.TestACostlyScriptHoldsUpOnlyItsOwnKeysUntilItsCallerHangsUp`.
+
+## Reads of the scripts' own key
+
+A later independent test found that those took up to 6 s. A node serves a costly run for 50 ms and turns down the rest, which stayed listed as launched until the whole pipeline was over. The gateway now recalls that rest. A read waits for the runs that are under way, and beyond those only for the first 32 writes of each connection. `gateway.TestAReadDoesNotWaitForTheRestOfACostlyRunToBeSentAgain` shows it.
+
+| 50 connections with 100 scripts each | Longest read |
+|---|---|
+| 0.3.0, which waits for none | 0.03 s |
+| Before, in two runs | 3.6 and 6.2 s |
+| Recall only while a line waits for a place, in one run | 3.4 s |
+| Recall whenever a costly run was served in part, in one run | 1.7 s, with a median of 0.5 s |
+
+So the stall is shorter, but not gone. The guarantees require the wait for the runs under way. The first 32 are passed only if the fence looks while they are recalled. A caller that gives up without hanging up can now have the rest of such a run passed, like any unsent write.

@@ -56,7 +56,7 @@ func (c *caller) enter(uses admission.Footprint, now time.Time, stalled func() b
 	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), OnlyReads: c.onlyReads, Stalled: stalled})
 }
 
-// recall is for commands that are about to wait for their caller, which may take any time.
+// recall is for commands that are about to wait for their caller or for more turns at a node, which may take any time.
 func (g *Gateway) recall(commands ...*resp.Forwarded) {
 	now := g.pauses.instant(time.Now())
 	for _, f := range commands {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // slowWay is a node that the next request reaches only when it is let through.
@@ -300,4 +302,77 @@ func TestASurveyLosesNeitherItsTimeNorOthersTheirPlacesAtTheFence(t *testing.T) 
 	for _, counter := range counters {
 		counter.expect("1")
 	}
+}
+
+// stepped is a node that hands each request of one slot to the test.
+type stepped struct {
+	*testNode
+	slot int
+	held chan *kv.Request
+}
+
+func (n stepped) Submit(requests []*kv.Request) {
+	for _, req := range requests {
+		if req.Slot == n.slot {
+			n.held <- req
+		} else {
+			n.serve(req)
+		}
+	}
+}
+
+func (n stepped) serve(req *kv.Request) { n.testNode.Submit([]*kv.Request{req}) }
+
+func TestAReadDoesNotWaitForTheRestOfACostlyRunToBeSentAgain(t *testing.T) {
+	must(t, readBesideCostlyRun(t, 2*admission.Depth))
+}
+
+func TestKnownS67AReadWaitsForTheFirstCostlyWritesHoweverOftenTheyAreSent(t *testing.T) {
+	knownbug.Expect(t, "S67", readBesideCostlyRun(t, 1))
+}
+
+// readBesideCostlyRun has a node serve some early writes of a run, and turn down the last. It returns an error if a read waits for that one's next try.
+func readBesideCostlyRun(t *testing.T, early int) (failure error) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	n := stepped{newTestNode(l), slot.Of("k"), make(chan *kv.Request, maxRun)}
+	g := gatewayTo(t, n, l)
+	g.fence.Patience = time.Millisecond
+	c := call(t, g)
+	c.script("EXISTS other => 0")
+	// The writes gather behind a costly one, and so travel as one costly run.
+	c.send("SET k " + strings.Repeat("l", costlyBytes))
+	ahead := <-n.held
+	c.send(append(slices.Repeat([]string{"SET {k}2 v"}, early+1), "SET other v")...)
+	another := call(t, g)
+	await(t, "all have been taken in", func() bool {
+		another.send("EXISTS other")
+		return another.reply() == "1"
+	})
+	n.serve(ahead)
+	next := <-n.held
+
+	var uses admission.Footprint
+	uses.Add(admission.Reads, []byte("{k}2"))
+	reader := &caller{gateway: g}
+	read := reader.enterRead(uses)
+	defer g.leave(read, time.Time{})
+	if g.awaitTicket(read, time.Now().Add(4*soonestInsist)) {
+		t.Error("the read has passed a write that is under way")
+	}
+	for range early {
+		n.serve(next)
+		next = <-n.held
+	}
+	next.Finish(kv.Late, 0)
+	again := <-n.held
+	if !g.awaitTicket(read, time.Now().Add(answerWithin/2)) {
+		failure = errors.New("the read waits for a write that was sent again after it came")
+	}
+	if reader.passFence(uses, time.Now().Add(4*soonestInsist)) {
+		t.Error("a later read has passed the write that is under way again")
+	}
+	n.serve(again)
+	c.expect(slices.Repeat([]string{"OK"}, early+3)...)
+	return failure
 }

@@ -368,6 +368,10 @@ func (l *line) gotReplies(replies [][]byte) {
 		}
 	}
 	if l.dropFirst(over); over < len(replies) {
+		if l.costly && over > 0 {
+			// A node may serve only a few commands of each such run, and each answer renews the time of the rest.
+			l.caller.gateway.recall(l.waiting[:len(replies)-over]...)
+		}
 		if refusal := wire.ParseError(replies[over]); refusal.Verdict() == wire.Cramped {
 			l.makeRoom(refusal)
 			return

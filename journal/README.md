@@ -229,6 +229,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R60](r60-writes-after-a-pause.md) | fresh writes were refused after a pause |
 | [R61](r61-short-timers-on-slow-disks.md) | a basket that set a short timer never committed on slow disks |
 | [R62](r62-replacement-that-pauses.md) | a replacement that paused while it was filled stayed almost empty |
+| [R63](r63-time-gained-at-the-fence.md) | a lone command can take over 1.5 s at a gateway (open) |
 | [L6](l06-callers-without-a-name.md) | a caller that gives no name follows whichever cluster answers (open) |
 | [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |
 | [L4](l4-holds-end-in-parts.md) | a hold across slots ends slot by slot (open) |

@@ -304,6 +304,25 @@ func TestASurveyLosesNeitherItsTimeNorOthersTheirPlacesAtTheFence(t *testing.T) 
 	}
 }
 
+func TestKnownR63ALoneCommandTakesLongerBehindAnothersWrite(t *testing.T) {
+	n, g := startSlowWay(t)
+	first, second := call(t, g), call(t, g)
+	first.script("EXISTS k => 0")
+	n.holdsNext.Store(true)
+	first.send("SET k ann")
+	held, began := <-n.held, time.Now()
+	n.holdsNext.Store(true)
+	second.send("SET k bob")
+	time.Sleep(answerWithin / 3)
+	n.testNode.Submit(held)
+	var failure error
+	if second.reply(); time.Since(began) > 1500*time.Millisecond {
+		failure = errors.New("the second caller has waited for over 1.5 s")
+	}
+	n.testNode.Submit(<-n.held)
+	knownbug.Expect(t, "R63", failure)
+}
+
 // stepped is a node that hands each request of one slot to the test.
 type stepped struct {
 	*testNode

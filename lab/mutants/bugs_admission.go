@@ -13,7 +13,7 @@ var admissionBugs = []mutant{
 	{"fence-without-deep-writes", "a read passes the only write of its key, deep in a pipeline",
 		[]edit{{"protocol/admission", "c.deep[u.name(class)] <= Depth {", "c.deep[u.name(class)] <= 0 {"}}},
 	{"fence-without-patience", "a read does not wait for a write of its key that is about to be sent",
-		[]edit{{"protocol/admission", "now.Add(-cmp.Or(f.Patience, Patience))", "now.Add(-cmp.Or(f.Patience, 0))"}}},
+		[]edit{{"protocol/admission", "now.Add(-cmp.Or(f.patience, Patience))", "now.Add(-cmp.Or(f.Patience, 0))"}}},
 	{"fence-with-endless-patience", "a caller that takes no replies holds up the readers of its keys",
 		[]edit{{"protocol/admission", "(e.at <= upTo || w.stalled", "(e.at <= 0 || w.stalled"}}},
 	{"fence-without-recall", "a write that was sent once holds up others while it waits for its caller",

@@ -37,8 +37,8 @@ const (
 // The zero Fence is ready, and its methods may be called on any goroutine. Those that return functions have ended the
 // waits that were awaited with them, and the caller must run them.
 type Fence struct {
-	// Patience, unless zero, replaces the constant.
-	Patience time.Duration
+	// patience, unless zero, replaces Patience. It is under mu.
+	patience time.Duration
 
 	// busy counts the queues of each slot, and spares most reads the lock.
 	busy [slot.Count + 1]atomic.Int32
@@ -72,6 +72,13 @@ type Arrival struct {
 	// Stalled, unless nil, reports whether the write is known not to be launched soon, so that nobody need use up Patience on it.
 	// It runs under the lock of the Fence.
 	Stalled func() bool
+}
+
+// SetPatience replaces Patience for this Fence.
+func (f *Fence) SetPatience(d time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.patience = d
 }
 
 // Enter takes a command in. Each Ticket that is not nil must Leave.

@@ -87,7 +87,7 @@ func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
 	}
 	f.callRoll(r, now)
 	for _, q := range queues {
-		q.passUnsent(now.Add(-cmp.Or(f.Patience, Patience)))
+		q.passUnsent(now.Add(-cmp.Or(f.patience, Patience)))
 		wakes = f.release(q, wakes)
 	}
 	return wakes, again

@@ -39,7 +39,7 @@ func gatewayTo(t *testing.T, n resp.Backend, l net.Listener) *Gateway {
 	go server.Serve(l)
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
 	g := startGateway(t, Config{Addrs: []string{l.Addr().String()}})
-	g.fence.Patience = time.Hour // A busy machine must not use it up.
+	g.fence.SetPatience(time.Hour) // A busy machine must not use it up.
 	return g
 }
 
@@ -205,7 +205,7 @@ func TestAWriteThatCannotBeSentIsPassedAndNotRefused(t *testing.T) {
 		l := listenAnywhere(t)
 		var up atomic.Bool
 		g := gatewayTo(t, choosy{newTestNode(l), kv.Electing, func(r *kv.Request) bool { return r.Slot == slot.Of("b") && !up.Load() }}, l)
-		g.fence.Patience = time.Millisecond
+		g.fence.SetPatience(time.Millisecond)
 		c := call(t, g)
 		c.send("GET b", "MSET a late b late")
 		await(t, "the write has been taken in", func() bool { return g.fences("a") })
@@ -356,7 +356,7 @@ func readBesideCostlyRun(t *testing.T, early int) (failure error) {
 	l := listenAnywhere(t)
 	n := stepped{newTestNode(l), slot.Of("k"), make(chan *kv.Request, maxRun)}
 	g := gatewayTo(t, n, l)
-	g.fence.Patience = time.Millisecond
+	g.fence.SetPatience(time.Millisecond)
 	c := call(t, g)
 	c.script("EXISTS other => 0")
 	// The writes gather behind a costly one, and so travel as one costly run.

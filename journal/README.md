@@ -258,6 +258,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [X12 and X14](x12-exit-statuses-of-disks.md) | exit statuses, the ballast off Linux, and three small faults of a start |
 | [A18](a18-a-dead-cell-not-recorded.md) | a cell that died as a whole was not recorded as down |
 | [A20](a20-a-round-trip-that-grows.md) | a round trip that grows is taken for a queue (open) |
+| [T16](t16-a-freeze-outlasts-its-deadline.md) | a test of the box office failed on slower machines |
 
 ## The bugs of 47501fc
 

@@ -63,7 +63,11 @@ func (c Consumer) Run(ctx context.Context) error {
 		var group errgroup.Group
 		group.SetLimit(workers)
 		for _, entry := range entries {
-			group.Go(func() error { return c.deliver(ctx, entry) })
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, patience)
+				defer cancel()
+				return c.deliver(ctx, entry)
+			})
 		}
 		if err := group.Wait(); err != nil && ctx.Err() == nil {
 			log.Printf("will try again: %v", err)
@@ -74,8 +78,6 @@ func (c Consumer) Run(ctx context.Context) error {
 // deliver deletes an entry only once the database has committed it, so every sale is inserted at
 // least once. The table's primary key makes that exactly once.
 func (c Consumer) deliver(ctx context.Context, entry client.Change) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
 	var sale Sale
 	if err := json.Unmarshal(entry.Value, &sale); err != nil {
 		return fmt.Errorf("%s is not a sale: %w", entry.Key, err)

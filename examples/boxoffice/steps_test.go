@@ -199,6 +199,7 @@ func strikeEveryStep(t *testing.T, isLong bool) {
 		<-j.struck
 	}
 	t.Logf("%d journeys have been struck", len(journeys))
+	struck := time.Now()
 	if isLong {
 		time.Sleep(shortHold + time.Second)
 		rivalsBuyAll(w, "early-rival-")
@@ -214,6 +215,7 @@ func strikeEveryStep(t *testing.T, isLong bool) {
 	w.awaitRest()
 	if isLong {
 		rivalsBuyAll(w, "late-rival-")
+		time.Sleep(patience - time.Since(struck)) // so that a fast machine tries as long a freeze as a slow one
 	}
 	for _, j := range journeys {
 		running.Go(func() {

@@ -223,6 +223,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R44](r44-three-nodes-cut-off.md) | `user revoke` gave up on nodes that were cut off from the root |
 | [R45](r45-another-directory.md) | `status` said to start a node that was running |
 | [R47 and R48](r47-first-steps.md) | Ctrl-C left a node of `tutti dev` running, and the tutorial failed after the README |
+| [R49, R50](r49-refunds.md) | refunds, and three faults of the box office's page |
 | [R51](r51-readiness-asks-four.md) | `/readyz` could miss a cut between followers |
 | [R53](r53-reads-of-busy-pools.md) | reads of busy pools ran out of time |
 | [R54](r54-open-with-ensembles-unheard.md) | `tutti open` passed while unresolved requests were out of reach |

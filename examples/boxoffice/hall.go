@@ -131,7 +131,7 @@ var (
 	errLimit   = Refusal(fmt.Sprintf("The limit is %d tickets for each customer.", seatLimit))
 	errNoSeats = Refusal("There are no such seats.")
 	errTaken   = Refusal("Somebody else has that seat.")
-	errOwnSeat = Refusal("An order of your own already has that seat.")
+	errOwnSeat = Refusal("An order of your own already has that seat. While it is only held, its × releases it.")
 	errStale   = Refusal("This page was out of date, so nothing more was held. Please look at your order, and choose again.")
 	errFull    = Refusal("No more seats can be held just now.")
 	errSoldOut = Refusal("That block does not have so many seats together.")

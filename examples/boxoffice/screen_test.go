@@ -87,16 +87,29 @@ func TestThePageWorksOnSmallScreensAndByKeyboard(t *testing.T) {
 		})
 	}
 
+	t.Run("the smallest phone", func(t *testing.T) {
+		b := openWindow(t, address, 320, 568)
+		for _, label := range []string{"#status", "#zoom"} {
+			b.inSight(label)
+			if evaluate[bool](b, "document.querySelector(%q).getBoundingClientRect().bottom > view.getBoundingClientRect().top", label) {
+				t.Errorf("%s covers part of the map", label)
+			}
+		}
+	})
+
 	t.Run("keyboard", func(t *testing.T) {
-		b := openWindow(t, address, 1366, 650)
+		b := openWindow(t, p.address, 1366, 650)
 		b.tabTo("circle")
 		b.press(kb.ArrowDown, kb.ArrowRight, kb.Enter, kb.ArrowDown, kb.ArrowDown, kb.ArrowUp, kb.ArrowLeft, " ")
 		b.shows("#holds", "row 3, seat 11.*row 4, seat 10")
 		b.tabTo("#count")
 		b.press(kb.ArrowDown)
 		b.tabTo("#best")
-		b.press(kb.Enter)
+		p.during(t, proxyFault{"/hold", false}, func() { b.press(kb.Enter) }, func() { b.press(kb.Enter) })
 		b.shows("#pay", "£475")
+		if !evaluate[bool](b, "document.activeElement === best") {
+			t.Error("the hold has dropped the keyboard's focus")
+		}
 		b.tabTo("#holds li:nth-child(4) button") // the middle one of three together
 		b.press(kb.Enter)
 		b.shows("#pay", "£380")

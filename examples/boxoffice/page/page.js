@@ -146,7 +146,7 @@ function drawButtons() {
   const loading = busy === 'pay' ? paymentInDoubt : 'Looking up your tickets…';
   const working = !account.Now && unanswered.length > 0 ? loading : progress[busy] ?? '';
   if ($('working').textContent !== working) $('working').textContent = working;
-  $('best').disabled = unanswered.includes('hold');
+  $('best').ariaDisabled = unanswered.includes('hold'); // A disabled button would lose the keyboard's focus.
   // Pay is never quite disabled, or the Tab key would skip it and land on Release.
   $('pay').ariaDisabled = Boolean(busy || lacksConsent() || performance.now() < restsUntil);
   $('cancel').disabled = busy || (lacksConsent() && isSurprise);
@@ -201,6 +201,7 @@ for (let count = 1; count <= hall.Limit; count++) {
 }
 $('limit').textContent = hall.Limit;
 onSingleClick($('best'), () => {
+  if (unanswered.includes('hold')) return;
   const where = $('block').value === 'floor' ? {Standing: true} : {Block: Number($('block').value)};
   askForTickets({...where, Count: Number($('count').value)});
 });

@@ -51,6 +51,7 @@ func (c *Client) GetPool(ctx context.Context, key string) (Pool, error) {
 
 // Take makes a claim, and returns its version and at least how many are left. If too few are, it returns ErrRefused.
 // If the claim is live already, it returns that one, so it may be repeated after ErrUnknown.
+// A repeat takes afresh once the claim has ended or been released.
 func (c *Client) Take(ctx context.Context, claim Claim) (v Version, left int64, err error) {
 	reply, err := numbers(c.Do(ctx, claim.words("POOL.TAKE")...))
 	if err != nil {

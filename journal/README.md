@@ -225,6 +225,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R47 and R48](r47-first-steps.md) | Ctrl-C left a node of `tutti dev` running, and the tutorial failed after the README |
 | [R49, R50](r49-refunds.md) | refunds, and three faults of the box office's page |
 | [R51](r51-readiness-asks-four.md) | `/readyz` could miss a cut between followers |
+| [R52](r52-contradictions.md) | the documents contradicted each other |
 | [R53](r53-reads-of-busy-pools.md) | reads of busy pools ran out of time |
 | [R54](r54-open-with-ensembles-unheard.md) | `tutti open` passed while unresolved requests were out of reach |
 | [R60](r60-writes-after-a-pause.md) | fresh writes were refused after a pause |
@@ -247,6 +248,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L31](l31-reads-among-baskets.md) | reads had no turn among baskets |
 | [L32](l32-a-frozen-leader-and-a-cut.md) | a frozen leader held up a follower (partly open) |
 | [L37](l37-memory-beyond-the-limit.md) | a node could outgrow its memory limit (partly open) |
+| [L50 to L69](l50-narrowed-promises.md) | promises that had got narrower |
 | [L55](l55-stalled-disk-and-restart.md) | a restart loses the time for which the disk was stalled (open) |
 | [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |
 | [L74, L75 and L80](l74-late-holds-passed.md) | the checks let holds end late, and excused too much after a disaster |

@@ -35,7 +35,8 @@ func gatewayCommand() *cobra.Command {
 		Short: "Put one address in front of the cluster, for any Redis client",
 		Long: `Put one address in front of the cluster, for any Redis client.
 
-Run it beside the application. It never fails over, and answers every command within 1.5 s.
+Run it beside the application. It never fails over, and answers a command within 1.5 s,
+counted from any earlier answer on that connection, or from the end of a CAS.WAIT's own time.
 It keeps no data, and may start before the cluster. Unlike one Redis server, it refuses
 keys of different slots, except in CAS.DO, MGET, EXISTS, MSET, MSETNX, DEL and UNLINK.
 

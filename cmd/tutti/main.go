@@ -40,7 +40,8 @@ func rootCommand() *cobra.Command {
 		Short: "A sharded compare-and-set store that never sells a seat twice",
 		Long: `Tutti is a sharded compare-and-set store that never sells a seat twice.
 
-Every flag is also an environment variable: --memory-limit is TUTTI_MEMORY_LIMIT.`,
+Every flag is also an environment variable, unless its help says otherwise:
+--memory-limit is TUTTI_MEMORY_LIMIT.`,
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },

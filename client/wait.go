@@ -44,7 +44,9 @@ func (c *Client) WaitReading(ctx context.Context, d time.Duration, read func(con
 			return nil, err
 		}
 		// The pause grows while the wait is refused or woken for nothing, again and again.
-		wait.For(ctx, min(pause, time.Until(end)))
+		if !wait.For(ctx, min(pause, time.Until(end))) {
+			return nil, failure(ErrNotApplied, ctx.Err())
+		}
 		if err == nil {
 			c.sleepOn(ctx, end, seen)
 		}

@@ -202,6 +202,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S77](s77-stuck-leaders-in-overload.md) | a leader that could not commit stayed throughout an overload |
 | [S78](s78-surveys-at-the-fence.md) | a bulk load had `SCAN` and `DBSIZE` refused |
 | [S79](s79-new-leader-holds-dates.md) | a new leader held dates back for a stuck mark (partly open) |
+| [S81](s81-abandoned-waits.md) | a wait whose caller had gone read its key without a pause |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
 | [R30](r30-no-page-for-a-dead-cell.md) | nothing paged when a whole cell was dead |

@@ -33,7 +33,7 @@ import (
 type Options struct {
 	// Addrs is the cluster's address, NAME@HOST:PORT,HOST:PORT, whole or split at its commas. `tutti init` and
 	// `tutti status` print it. One host that answers is enough. The client never uses a cluster of another name,
-	// so it does not follow a restore. On loopback the name may be left out, and is that of the first node to answer.
+	// so it does not follow a restore. On loopback the name may be left out: see AcceptName.
 	Addrs []string
 	// Replay has the client served by keys that are closed until `tutti open`. That takes the admin password, if there
 	// are any. It gains no speed, and is off because an application could sell those seats again. Set it only in the
@@ -43,7 +43,8 @@ type Options struct {
 	// client uses whichever cluster that one does, and ignores Addrs.
 	SameCluster *Client
 	// AcceptName is for an address without a name. If it is set, the client uses the first cluster for whose name it
-	// returns nil, so a program can keep to one cluster across its restarts. Several calls may run at once.
+	// returns nil. Several calls may run at once. Unless Dial is set, the default accepts the cluster that this user
+	// last found at those hosts, which it records under $XDG_STATE_HOME or ~/.local/state, and any that the user has started.
 	AcceptName func(name string) error
 	// User and Password are sent on every connection if Password is set. That takes TLS, unless
 	// Dial is set, in which case its connections are trusted to be private.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/network/allegiance"
 	"github.com/brightgate/tutti/internal/network/hosts"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 )
@@ -21,7 +22,7 @@ type home struct {
 	given  address.Cluster
 	// name is nil only if none was given, until the first node has told its own.
 	name atomic.Pointer[string]
-	// accept is Options.AcceptName.
+	// accept is Options.AcceptName, or its default. It may be nil.
 	accept func(name string) error
 	// expect has a member's name looked up before it is needed, unless the program dials for itself.
 	expect func(addr string)
@@ -42,6 +43,9 @@ func newHome(ctx context.Context, o Options) (*home, error) {
 	h := &home{given: given, accept: o.AcceptName, members: map[string]bool{}, expect: func(string) {}}
 	if o.Dial == nil {
 		h.expect = hosts.Known.Expect
+		if h.accept == nil {
+			h.accept = allegiance.OfCaller(given)
+		}
 	}
 	if given.Named() {
 		h.name.Store(new(given.Name.String()))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/operate"
+	"github.com/brightgate/tutti/internal/network/allegiance"
 	"github.com/brightgate/tutti/internal/network/auth"
 )
 
@@ -86,6 +87,9 @@ func namelessCommand(cmd *cobra.Command, run operation) *cobra.Command {
 			return err
 		}
 		defer client.Close()
+		if client.Given().CheckName(cmd.Context()) == nil {
+			client.AcceptName = allegiance.OfCaller(client.Given())
+		}
 		defer rememberHosts(conn.addrs, slog.New(slog.DiscardHandler))()
 		return run(cmd.Context(), operate.Operator{Client: client, Out: cmd.OutOrStdout(), Reread: conn.reread}, args)
 	}

@@ -31,11 +31,13 @@ Keys keep their values and expiries. They get new versions, which start from the
 and so are above all that the old cluster used, even after the backup.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operate.Operator, args []string) error {
+		o.Client.AcceptName = nil // It uses no cluster but one that it has founded, perhaps in an interrupted run.
 		if err := o.Restore(ctx, args[0], options); err != nil || options.Check {
 			return err
 		}
 		// The cluster is closed until the operator has replayed its sales. A gateway that is not freed says what to do.
 		_ = allegiance.FreeGateways(o.Client.Given())
+		allegiance.Own(o.Client.Cluster())
 		return nil
 	})
 	addInitFlags(cmd.Flags(), &options.InitRequest)

@@ -30,6 +30,9 @@ const (
 // Client calls a cluster through whichever of its nodes answers. It keeps to the cluster that its
 // address names or, without a name, to the first that answers. It is not safe for concurrent use.
 type Client struct {
+	// AcceptName, unless it is nil, must accept the first cluster that answers at an address without a name.
+	AcceptName func(name string) error
+
 	caller rpc.Caller
 	given  address.Cluster
 	addrs  []address.Address
@@ -203,6 +206,9 @@ func (c *Client) useConnected(ctx context.Context) {
 
 // send calls the node in use. A request that changes the cluster lapses there before ctx's deadline.
 func (c *Client) send(ctx context.Context, path string, in, out any) error {
+	if err := c.acceptCluster(ctx); err != nil {
+		return err
+	}
 	at := c.addrs[0]
 	if !changesCluster(in) && path != unresolvedPath {
 		return c.caller.Call(ctx, at.HTTP(), path, in, out)

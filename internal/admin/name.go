@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -52,6 +53,25 @@ func (c *Client) keepTo(cluster string) {
 	if id, err := strconv.ParseUint(cluster, 16, 64); err == nil && c.caller.Cluster == 0 {
 		c.caller.Cluster = meta.ClusterID(id)
 	}
+}
+
+// Cluster returns the id of the cluster that the client keeps to, or zero if it has yet to find one.
+func (c *Client) Cluster() meta.ClusterID { return c.caller.Cluster }
+
+// acceptCluster puts the cluster of the node in use to AcceptName, unless the client keeps to one already.
+func (c *Client) acceptCluster(ctx context.Context) error {
+	if c.AcceptName == nil || c.caller.Cluster != 0 {
+		return nil
+	}
+	var is identity
+	if err := c.caller.Call(ctx, c.addrs[0].HTTP(), identityPath, nil, &is); err != nil {
+		return err
+	}
+	if err := c.AcceptName(is.Cluster); err != nil {
+		return rpc.Refuse("%v", err)
+	}
+	c.keepTo(is.Cluster)
+	return nil
 }
 
 // checkUnbroken refuses to read keys under a name from before some were given up.

@@ -32,6 +32,7 @@ func (s *server) recallCluster() error {
 
 // rememberCluster comes before the node serves any client. A failure is no reason to keep a member down.
 func (s *server) rememberCluster(id meta.ClusterID) {
+	allegiance.Own(id)
 	record, err := allegiance.OfNode(s.Data)
 	if err == nil {
 		err = record.Write(id)

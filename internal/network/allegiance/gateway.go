@@ -33,7 +33,7 @@ func (g *Gateway) Accept(name string) error {
 	if err != nil {
 		return err
 	}
-	all, err := gatewaysDir()
+	all, err := loopbackDir(gatewaysDir)
 	dir := filepath.Join(all, fileName(g.Listen))
 	var records []Record
 	if err == nil {
@@ -50,10 +50,8 @@ func (g *Gateway) Accept(name string) error {
 		}
 		err = cmp.Or(err, errRead)
 	}
-	for _, record := range records {
-		if err == nil {
-			err = record.Write(found.Cluster)
-		}
+	if err == nil {
+		err = writeAll(records, found.Cluster)
 	}
 	if err != nil {
 		g.Log.Warn("the gateway cannot remember its cluster, so after a restart it would follow a second `tutti init`: "+
@@ -64,7 +62,7 @@ func (g *Gateway) Accept(name string) error {
 
 // FreeGateways lets this user's gateways, once restarted, follow whichever cluster is now at some hosts.
 func FreeGateways(hosts address.Cluster) error {
-	all, err := gatewaysDir()
+	all, err := loopbackDir(gatewaysDir)
 	if err != nil {
 		return err
 	}
@@ -81,11 +79,7 @@ func FreeGateways(hosts address.Cluster) error {
 }
 
 // gatewaysDir has a directory for each address on which a gateway has listened.
-func gatewaysDir() (string, error) {
-	dir, errDir := stateDir()
-	network, errNetwork := loopbackScope()
-	return filepath.Join(dir, "gateways", fileName(network)), errors.Join(errDir, errNetwork)
-}
+const gatewaysDir = "gateways"
 
 // hostRecords returns a gateway's records. Each host has its own, so that none is forgotten when the list changes.
 func hostRecords(dir string, c address.Cluster) (records []Record) {

@@ -28,3 +28,17 @@ func TestKnownL6AGatewayInANewContainerFollowsAnotherCluster(t *testing.T) {
 	}
 	knownbug.Expect(t, "L6", failure)
 }
+
+// A test rig that founds one cluster after another does just the same, and must be followed.
+func TestKnownL6ACallerFollowsASecondClusterOfItsOwnUsers(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	if !callerFollows(t, 1, "127.0.0.1") {
+		t.Fatal("it refuses its first cluster")
+	}
+	Own(2)
+	var failure error
+	if callerFollows(t, 2, "127.0.0.1") {
+		failure = errors.New("it uses a second cluster")
+	}
+	knownbug.Expect(t, "L6", failure)
+}

@@ -33,3 +33,23 @@ must set `XDG_STATE_HOME` to a directory that it deletes too.
 **Why a deleted directory is not told from a missing volume.** Such a script starts a node with the same user, name, address and path, and the directory and its parent are gone. A volume that is not mounted leaves exactly that.
 Recording the directory's file system, and forgetting the cluster if the empty one is on the same, would tell the two apart. But it would drop the guard for a directory that was moved aside, or wiped by mistake, while the other members still hold the sales.
 Keying by the network namespace, as gateways do, would not help a script that stays in one, and would forget the cluster at a reboot, which is when volumes go missing.
+
+## A cluster that was never used
+
+A script that tries an upgrade eight times, each on a new cluster at the same paths, was refused its second `init`. So was a person who gave the wrong `--ensembles`, deleted everything, and began again. We looked once more for a sound difference.
+
+| `init` goes on if | |
+|---|---|
+| every member is among the empty founders | One bad mount unit does that to every machine, and the sales are still on the volumes. |
+| a hard link in the state directory shows that the data was deleted, and not unmounted or moved | A wrong `rm` on every machine deletes too, and so does `mv` to another file system. The sales are then in a backup, and `init` would sell them again. |
+| **the cluster cannot have had a key** | Chosen. Intent cannot be seen, but here it does not matter. |
+
+Keys come only from a restore, or through a member's client port. Each founder of an `init` leaves a note beside its record, and removes it before it reads from its first client, and before it admits a node.
+The first node to join is admitted by a founder. So if every founder still has its note, there was never another member, and never a client. `init` goes on only if all those notes are among the new founders, which also shows that none still runs.
+
+A note counts only in the boot that wrote it. Its removal therefore needs no sync, and no client waits for a disk. Outside Linux there is no note.
+Like the record itself, the note assumes that a node is always given the same state directory.
+
+A trial cluster that has had a client is, to a node, a cluster with sales. That still takes `--replace`.
+
+**Tests.** `server.TestEmptiedNodesFoundAgainOnlyAClusterThatCanHaveSoldNothing`. `server.TestAnEmptiedNodeFoundsAClusterOnlyInPlaceOfTheOneThatItRemembers` used to expect the refusal for clusters that no client had reached, and now connects one.

@@ -43,10 +43,12 @@ func TestAnEmptiedNodeFoundsAClusterOnlyInPlaceOfTheOneThatItRemembers(t *testin
 	t.Parallel()
 	m := newMachine(t)
 	first := waitForNodes(t, 1, m.addr).Cluster
+	dial(t, m.addr)
 	m.restartWithoutVolume()
 	wantError(t, m.init(), "--replace "+first)
 	must(t, m.init("--replace", first))
 	second := waitForNodes(t, 1, m.addr).Cluster
+	dial(t, m.addr)
 	m.restartWithoutVolume()
 	wantError(t, m.init("--replace", first), "--replace "+second)
 }

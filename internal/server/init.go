@@ -140,7 +140,7 @@ func (s *server) survey(ctx context.Context, req admin.InitRequest) (*survey, er
 			return nil, err
 		}
 		if len(v.found) >= req.Nodes {
-			return v, nil
+			return v, checkFormer(v.emptied)
 		}
 		if !wait.For(ctx, askAnsweredEvery) {
 			return nil, rpc.Refuse("found only %d of the %d nodes expected: check that the others run, and their --join", len(v.found), req.Nodes)
@@ -159,6 +159,8 @@ type survey struct {
 	found        map[quorum.NodeID]*meta.Node
 	clocks       map[quorum.NodeID]clockReading
 	next, absent []address.Address
+	// emptied has the founders whose former cluster stands in the way, unless it was never used.
+	emptied []greeting
 }
 
 // founders returns the nodes that were found, ordered by id.
@@ -199,8 +201,7 @@ func (v *survey) ask(ctx context.Context, addrs []address.Address, required bool
 			if err := v.checkInviter(ctx, g); err != nil {
 				return err
 			}
-			// A restore may go on, since it brings the data back, and keeps clients out until an operator has seen to the rest.
-			if g.Former != 0 && !v.restoring && !slices.Contains(v.replaces, g.Former) {
+			if v.mindsFormer(g) && g.FormerUnused.Cluster != g.Former {
 				return formerMember(g.Node.Name, g.Former)
 			}
 			v.note(at, g)
@@ -229,12 +230,20 @@ func (v *survey) checkInviter(ctx context.Context, founder greeting) error {
 	return nil
 }
 
+// mindsFormer is false for a restore, since that brings the data back, and keeps clients out until an operator has seen to the rest.
+func (v *survey) mindsFormer(g greeting) bool {
+	return g.Former != 0 && !v.restoring && !slices.Contains(v.replaces, g.Former)
+}
+
 func (v *survey) note(at address.Address, g greeting) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if g.Node.ID == 0 {
 		v.absent = append(v.absent, at)
 		return
+	}
+	if v.mindsFormer(g) {
+		v.emptied = append(v.emptied, g)
 	}
 	v.found[g.Node.ID] = &g.Node
 	v.clocks[g.Node.ID] = clockReading{said: g.Time, heard: time.Now()}

@@ -19,6 +19,7 @@ import (
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/admit"
+	"github.com/brightgate/tutti/internal/network/allegiance"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/hosts"
 	"github.com/brightgate/tutti/internal/network/rpc"
@@ -114,7 +115,9 @@ type server struct {
 	arrival admin.Arrival
 	born    time.Time
 	// former is the cluster that the node was in before it started on an empty directory, or zero.
-	former meta.ClusterID
+	former       meta.ClusterID
+	formerUnused allegiance.Unused
+	used         sync.Once // for rememberUse
 	// ctx ends when the process should; its cause is why.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -290,15 +293,16 @@ func (s *server) start(given meta.Delta) error {
 	if err != nil {
 		return err
 	}
+	founding := s.dir.Claim.Cluster == n.Meta().Cluster.ID
 	if err := s.recordMembership(n.Meta()); err != nil {
 		return errors.Join(err, n.Close())
 	}
-	s.rememberCluster(n.Meta().Cluster.ID)
+	s.rememberCluster(n.Meta(), founding)
 	m := &member{Node: n, front: s.newFront(n)}
 	s.member.Store(m)
 	s.admin.Attach(n, m.front)
 	go n.ServePeers(s.listeners.peers)
-	go m.front.Serve(s.listeners.clients.open())
+	go m.front.Serve(notingListener{s.listeners.clients.open(), s.rememberUse})
 	s.Log.Info("serving", "name", s.Name, "id", s.self.ID, "addr", s.Advertise, "cluster", n.Meta().Name(), "version", s.Version)
 	return nil
 }

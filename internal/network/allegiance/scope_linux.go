@@ -21,6 +21,11 @@ func loopbackScope() (string, error) {
 	}
 	defer unix.Close(socket)
 	cookie, errCookie := unix.GetsockoptUint64(socket, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
-	boot, errBoot := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	boot, errBoot := bootID()
 	return fmt.Sprintf("%s%d", boot, cookie), errors.Join(errCookie, errBoot)
+}
+
+func bootID() (string, error) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id), err
 }

@@ -55,7 +55,6 @@ type Call struct {
 	kind      kind
 	write     bool
 	cancelled atomic.Bool
-	metOutage atomic.Bool
 	attempt
 
 	slot    int

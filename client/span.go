@@ -28,7 +28,6 @@ type Span struct {
 // Span makes c a call that passes such a command on. Its result is Reply.
 func (c *Call) Span(s Span) {
 	c.describe(kindSpan, true, "")
-	c.metOutage.Store(false)
 	c.slot, c.relay = 0, Relay{Group: s.Group, Sender: s.Sender}
 	request, several, err := basket.ParseAny(s.Args)
 	if c.invalid = err; err == nil {
@@ -38,9 +37,6 @@ func (c *Call) Span(s Span) {
 		c.named = &named{request: request, several: several}
 	}
 }
-
-// MetOutage reports whether a Span has been told that one of its slots is down. It may be called while that is under way.
-func (c *Call) MetOutage() bool { return c.metOutage.Load() }
 
 // conductor carries out the steps of a basket.Coordinator, each as a call of its own.
 type conductor struct {

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -48,14 +49,19 @@ type piped struct {
 	// onlyReads is set if no write came with it. ahead is the writes of its connection that were unanswered when it was read.
 	onlyReads bool
 	ahead     []*piped
-	// launched is set until it is recalled, and stalled once the gateway knows that it will not be launched soon.
-	launched, stalled bool
+	// launched is set until it is recalled.
+	launched bool
+	recalled time.Duration
+	// loads has the keys that its connection has been loading at some time during its stay.
+	loads []string
 	// pace and launchedAt are those of the launch that led to its effect.
 	pace admission.Pace
 	// These are moments. effectAt is zero unless it has applied, or a read's reply has been passed on.
 	enteredAt, launchedAt, effectAt int
 	told                            admission.Fate
-	awaited, over                   bool
+	over                            bool
+	// awaitedUntil is zero unless it is waiting to be woken at the fence.
+	awaitedUntil time.Duration
 }
 
 type connection struct {
@@ -67,6 +73,12 @@ type connection struct {
 	// hangsUp is when its hang-up reaches the gateway's machine. gone is set once the gateway has seen that.
 	hangsUp time.Duration
 	gone    bool
+	// stuckUntil is for how long the gateway takes it to be stuck.
+	stuckUntil time.Duration
+	// length is the number of its commands.
+	length int
+	// lostTime is set once one of them has waited at the fence without being part of a bulk load.
+	lostTime bool
 }
 
 // convoy holds turns, either for commands that follow each other in one slot, or for one across slots.
@@ -117,8 +129,8 @@ func (g *gateway) takeIn(from *connection) {
 	}
 	g.moment++
 	p.entered, p.enteredAt = g.now, g.moment
-	p.ticket = g.fence.Enter(admission.Arrival{Uses: p.uses, From: &from.Connection, Now: g.instant(g.now), OnlyReads: p.onlyReads,
-		Stalled: func() bool { return p.stalled }})
+	p.ticket = g.fence.Enter(admission.Arrival{Uses: p.uses, From: &from.Connection, Now: g.instant(g.now), OnlyReads: p.onlyReads})
+	g.noteLoads(p)
 	g.say(nil, "%v is taken in at stage %d", p, p.ticket.Stage())
 	slots, order := p.uses.Slots(), &from.order
 	if last := order.Last(slots[0]); last != nil && len(slots) == 1 && len(last.Holder.turns) == 1 {
@@ -146,11 +158,14 @@ func (g *gateway) advance(c *convoy) {
 		first := c.waiting[0]
 		left := first.doubt.Left(g.instant(g.now), max(first.entered, c.answered)+answerWithin-g.now)
 		switch {
+		case first.ticket.Stage() == admission.Refused:
+			g.reach("stuck write is refused")
+			fallthrough
 		case left <= 0 || first.isWrite() && c.from.gone:
 			g.answer(c, first.doubt.Conclude(admission.Barred))
 			continue
 		case first.ticket.Stage() == admission.Waiting:
-			g.awaitFence(c)
+			g.awaitFence(c, g.now+left)
 		case g.chance(g.trouble / 4):
 			g.awaitCaller(c)
 		default:
@@ -168,26 +183,32 @@ func (g *gateway) advance(c *convoy) {
 // awaitCaller has a convoy wait until its caller has taken some replies.
 func (g *gateway) awaitCaller(c *convoy) {
 	g.reach("caller takes no replies")
-	c.waiting[0].stalled = c.waiting[0].stalled || g.chance(0.3)
+	takes := g.upTo(3 * time.Second)
+	if g.chance(0.5) {
+		c.from.stuckUntil = g.now + takes
+	}
 	for _, p := range c.waiting {
-		p.launched = false
+		p.launched, p.recalled = false, g.now
 		for _, wake := range g.fence.Recall(p.ticket, g.instant(g.now)) {
 			wake()
 		}
 	}
-	g.awake(g.upTo(3*time.Second), func() {
+	g.awake(takes, func() {
 		c.answered = g.now
 		g.advance(c)
 	})
 }
 
-func (g *gateway) awaitFence(c *convoy) {
+func (g *gateway) awaitFence(c *convoy, until time.Duration) {
 	first, woken := c.waiting[0], false
-	first.awaited = true
-	_, begins := g.fence.Await(first.ticket, func() {
+	first.awaitedUntil = until
+	_, begins := g.fence.Await(first.ticket, g.instant(until), func() {
+		first.awaitedUntil = 0
 		g.require(!woken, "%v is woken twice", first)
-		woken, c.answered = true, max(c.answered, first.ticket.Answered().Sub(g.instant(0)))
-		g.checkTime(first, c.answered)
+		gained := first.ticket.Answered().Sub(g.instant(0))
+		woken, c.answered = true, max(c.answered, gained)
+		c.from.lostTime = c.from.lostTime || gained <= 0 && len(first.ahead) < admission.Depth
+		g.checkTime(first, gained)
 		g.advance(c)
 	})
 	if begins {
@@ -197,8 +218,8 @@ func (g *gateway) awaitFence(c *convoy) {
 
 func (g *gateway) insist() {
 	g.awake(g.upTo(100*time.Millisecond), func() {
+		awaited := slices.DeleteFunc(slices.Clone(g.commands), func(p *piped) bool { return p.awaitedUntil == 0 })
 		wakes, again := g.fence.Insist(g.instant(g.now))
-		g.checkWaits()
 		if again {
 			g.insist()
 		}
@@ -206,6 +227,7 @@ func (g *gateway) insist() {
 			g.reach("command insists")
 			wake()
 		}
+		g.checkWaits(awaited)
 	})
 }
 

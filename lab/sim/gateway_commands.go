@@ -44,11 +44,13 @@ var pipedCommands = [][5]string{
 	{"cas.do AN take Bpool BN.claim 1", "", "AN BN.claim", "Bpool"},
 }
 
-func (g *gateway) newPiped(from *connection, arrived time.Duration) *piped {
+var bulkLoad = [][5]string{{"pool.take {a}pool {a}N 1", "", "{a}pool {a}N"}, {"set {a}x N", "", "{a}x"}, {"mset {a}x N BL N", "", "{a}x BL"}}
+
+func (g *gateway) newPiped(from *connection, arrived time.Duration, kinds [][5]string) *piped {
 	p := &piped{id: len(g.commands), from: from, arrived: arrived}
 	tag, name := func() string { return pick(g.rand, "{a}", "{a}", "{b}", "{c}") }, func() string { return pick(g.rand, "x", "y") }
 	fill := strings.NewReplacer("A", tag(), "B", tag(), "K", name(), "L", name(), "N", fmt.Sprint("r", p.id)).Replace
-	kind := pick(g.rand, pipedCommands...)
+	kind := pick(g.rand, kinds...)
 	keys := func(i int) []string { return strings.Fields(fill(kind[i])) }
 	p.effects = effects{words: fill(kind[0]), reads: keys(1), writes: keys(2), takes: keys(3), frees: keys(4)}
 	call, specs := command.Call{Args: bytes.Fields([]byte(p.words))}, slices.Concat(command.All, command.Scripts)
@@ -64,10 +66,13 @@ func (g *gateway) openConnections() {
 	for number := range uint32(1 + g.rand.IntN(8)) {
 		from := &connection{number: 1 + number, hangsUp: 2 * time.Hour}
 		from.HungUp = func(mono.Time) bool { return g.hasHungUp(from) }
-		length, gaps := 12, 0.4
+		from.Stuck = func(admission.Footprint, time.Duration, int) bool { return g.now < from.stuckUntil }
+		length, gaps, kinds := 12, 0.4, pipedCommands
 		if number == 0 && g.chance(0.2) {
 			length, gaps = 3*admission.Depth, 0.05
+			kinds = pick(g.rand, pipedCommands, bulkLoad)
 		}
+		from.length = length
 		var arrived, read time.Duration
 		for range length {
 			if g.chance(gaps) {
@@ -76,7 +81,7 @@ func (g *gateway) openConnections() {
 			if read = max(read, arrived); g.chance(g.trouble / 4) {
 				read += g.upTo(750 * time.Millisecond)
 			}
-			p := g.newPiped(from, arrived)
+			p := g.newPiped(from, arrived, kinds)
 			p.onlyReads, from.unread = !p.isWrite() && g.chance(0.5), append(from.unread, p)
 			g.awake(read, func() { g.takeIn(from) })
 		}
@@ -88,7 +93,7 @@ func (g *gateway) openConnections() {
 
 func (g *gateway) audit() {
 	for _, p := range g.commands {
-		calm := g.trouble == 0 && !p.from.gone
+		calm := g.trouble == 0 && !p.from.gone && (!p.from.lostTime || p.ended < p.entered+answerWithin)
 		g.require(p.over, "%v is never answered", p)
 		g.require(p.told == admission.Answered || !calm, "%v fails, and nothing is wrong", p)
 		g.require(p.told == admission.Unknown || (p.told == admission.Answered) == (p.effectAt != 0), "%v is told %d, which is untrue", p, p.told)
@@ -145,30 +150,47 @@ func (g *gateway) mayPassUnsent(p, write *piped, keys []string) bool {
 		g.reach("writers go beside each other")
 		return true
 	}
-	shallow := slices.ContainsFunc(keys, func(key string) bool {
-		return len(slices.DeleteFunc(slices.Clone(write.ahead), func(w *piped) bool { return !w.names(key) })) < admission.Depth
-	})
-	return !shallow || write.stalled || p.ended >= write.entered+admission.Patience
+	return !slices.ContainsFunc(keys, func(key string) bool { return !slices.Contains(write.loads, key) })
 }
 
-// checkWaits comes after the gateway has insisted. Only a write that is on its way, or is young, may still hold anybody up.
-func (g *gateway) checkWaits() {
-	for _, p := range g.commands {
-		if !p.awaited || p.over || p.ticket.Stage() != admission.Waiting {
-			continue
+// noteLoads is for a command that has just been taken in.
+func (g *gateway) noteLoads(p *piped) {
+	for _, key := range slices.Concat(p.writes, p.takes) {
+		writers, writes := map[*connection]int{}, []*piped{}
+		for _, w := range g.commands {
+			if w.enteredAt != 0 && !w.over && slices.Contains(slices.Concat(w.writes, w.takes), key) {
+				writers[w.from]++
+				writes = append(writes, w)
+			}
 		}
-		g.require(slices.ContainsFunc(g.commands, func(w *piped) bool {
-			young := !w.stalled && g.now <= w.entered+admission.Patience+time.Microsecond
-			return w.isWrite() && !w.over && w.enteredAt != 0 && w != p && (young || w.launched)
-		}), "%v is held up by writes that are not being sent", p)
+		for _, w := range writes {
+			if len(writes)-len(writers) > admission.Depth && writers[w.from] > 1 {
+				g.reach("key is being loaded")
+				w.loads = append(w.loads, key)
+			}
+		}
 	}
 }
 
-// checkTime is for a command that has passed the fence, and whose time counts from the given one.
-func (g *gateway) checkTime(p *piped, from time.Duration) {
+// checkWaits comes after the gateway has insisted for some commands.
+func (g *gateway) checkWaits(awaited []*piped) {
+	for _, p := range awaited {
+		if p.awaitedUntil == 0 {
+			continue
+		}
+		g.require(g.now < p.awaitedUntil || p.from.length > admission.Depth, "%v is at the fence though its time is up", p)
+		g.require(slices.ContainsFunc(g.commands, func(w *piped) bool {
+			return w.isWrite() && !w.over && w.enteredAt != 0 && w != p && (g.now >= w.from.stuckUntil || w.launched || w.recalled == g.now)
+		}), "%v is held up by writes that are stuck", p)
+	}
+}
+
+// checkTime is for a command that has been woken at the fence, and has gained time up to the given one.
+func (g *gateway) checkTime(p *piped, gained time.Duration) {
+	g.require(gained <= 0 || p.from.length > admission.Depth, "%v has gained time at the fence", p)
 	for _, w := range g.commands {
-		if w.over && w.told == admission.Answered && w.launchedAt < p.enteredAt && w.ended > max(from, p.entered) && g.trouble == 0 {
-			g.require(len(namedByBoth(p, w)) == 0, "%v has lost time by waiting for %v, which was served", p, w)
+		if len(p.ahead) >= admission.Depth && w.over && w.told == admission.Answered && w.launchedAt < p.enteredAt && w.ended > max(gained, p.entered) && g.trouble == 0 {
+			g.require(len(namedByBoth(p, w)) == 0, "%v of a bulk load has lost time by waiting for %v, which was served", p, w)
 		}
 	}
 }

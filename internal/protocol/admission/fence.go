@@ -10,36 +10,31 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 )
 
-// Nothing bounds how long a write stays unsent: it may be behind replies that its client is slow to take, or behind a slot that
-// is down. So it is waited for only within these limits. Beyond them it is passed, and only its client's hang-up stops it.
 const (
-	// Grace is for how long it may be passed by clients that write too. Otherwise pipelines that arrive together would run one after another.
+	// Grace is how close together the commands of clients that write must come to count as simultaneous. Neither then waits
+	// for the other to be sent. Otherwise a busy key would take only one write for each commit.
 	Grace = 100 * time.Millisecond
-	// Depth is how many of a connection's unanswered writes are waited for in every case. Under each key, only Depth further ones are.
-	// Otherwise every command on a key would take all of Patience for as long as a client loads it.
+	// Depth tells bulk loads from ordinary use. A connection is in bulk from when it has more commands than this in the Fence until it
+	// has none. A key is being loaded while more of its writes than this come on top of another from the same connection.
 	Depth = 16
-	// Patience is for how long it is waited for, from when it was taken in.
-	Patience = 250 * time.Millisecond
 )
 
 // Fence makes a client's own timeout final. Such a client may go on to read its key on another connection, and need not
 // have given any sign of leaving. So a command waits until these earlier writes have applied or never will:
 //
-//   - those that name one of its keys, if they have been launched or are within the limits above;
+//   - those that name one of its keys, except for unsent ones that came within Grace, or with others by which a connection loads that key;
 //   - those that have been launched as Prompt, and may change what it sees without naming it, as a claim's release changes a pool;
 //   - all others of its slots that have been launched, unless their clients are seen to be there still.
 //
 // Whoever launches a write looks for its client's hang-up afterwards. So a command that comes after a hang-up either
 // waits for the write, or the write is never sent.
 //
-// The Fence refuses nothing, and a command's time does not run out here. Launched writes have deadlines, and hand on any time that they gain.
+// No length of time lets a command pass. If the write in its way is Stuck, that is Refused, and can never be launched. Otherwise
+// the command waits until its own time is up. Only that of a connection in bulk does not run out here.
 //
 // The zero Fence is ready, and its methods may be called on any goroutine. Those that return functions have ended the
 // waits that were awaited with them, and the caller must run them.
 type Fence struct {
-	// patience, unless zero, replaces Patience. It is under mu.
-	patience time.Duration
-
 	// busy counts the queues of each slot, and spares most reads the lock.
 	busy [slot.Count + 1]atomic.Int32
 
@@ -55,10 +50,14 @@ type Fence struct {
 type Connection struct {
 	// HungUp must report true if the client had hung up by the given time, which is not in the future.
 	HungUp func(by mono.Time) bool
+	// Stuck, unless nil, reports whether an unsent write of some age is held up by trouble that other commands of the slot would not meet.
+	// A wrong guess only changes which of the two fails. It runs under the lock of the Fence.
+	Stuck func(write Footprint, age time.Duration, slot int) bool
 
-	// writes counts those that are in the Fence. deep counts those of them that came beyond Depth, by the name of their queue.
-	writes int
-	deep   map[uint64]int
+	// commands counts those that are in the Fence, and writes some of them. writesOf counts the writes by the name of their queue.
+	commands, writes int
+	writesOf         map[uint64]int32
+	inBulk           bool
 }
 
 // Arrival is a command that is being taken in.
@@ -69,23 +68,10 @@ type Arrival struct {
 	Now  mono.Time
 	// OnlyReads is set if no write has come together with it.
 	OnlyReads bool
-	// Stalled, unless nil, reports whether the write is known not to be launched soon, so that nobody need use up Patience on it.
-	// It runs under the lock of the Fence.
-	Stalled func() bool
-}
-
-// SetPatience replaces Patience for this Fence.
-func (f *Fence) SetPatience(d time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.patience = d
 }
 
 // Enter takes a command in. Each Ticket that is not nil must Leave.
 func (f *Fence) Enter(a Arrival) *Ticket {
-	if len(a.Uses) > mostKeys {
-		a.Uses = a.Uses.coarsened()
-	}
 	writes := slices.ContainsFunc(a.Uses, Use.writes)
 	busy := f.busy[everySlot].Load() > 0 || slices.ContainsFunc(a.Uses, f.isBusy)
 	if !writes && !busy {
@@ -103,17 +89,20 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 	}
 	f.callRoll(r, a.Now)
 	f.latest = max(f.latest+1, a.Now)
-	t := &Ticket{fence: f, entered: f.latest}
+	t := &Ticket{fence: f, entered: f.latest, from: a.From}
 	if a.OnlyReads && !writes && a.From.writes == 0 {
 		f.follow(t, a, t.entered-1)
 	} else {
 		f.follow(t, a, t.entered.Add(-Grace))
 	}
 	if writes {
-		t.from, t.uses, t.stalled = a.From, a.Uses, a.Stalled
+		t.uses = a.Uses
 		f.take(t)
 	} else if t.awaited == 0 {
 		return nil
+	}
+	if a.From.commands++; a.From.commands > Depth {
+		a.From.inBulk = true
 	}
 	if t.awaited == 0 {
 		t.move(Waiting, Clear)
@@ -151,18 +140,28 @@ func (f *Fence) follow(t *Ticket, a Arrival, takenUpTo mono.Time) {
 // take lists a new write under the keys that it names.
 func (f *Fence) take(t *Ticket) {
 	c := t.from
-	c.writes++
-	if t.deep = c.writes > Depth; t.deep && c.deep == nil {
-		c.deep = map[uint64]int{}
+	if c.writes++; c.writesOf == nil {
+		c.writesOf = map[uint64]int32{}
 	}
 	for u, class := range t.uses.keyClasses {
-		if t.deep {
-			c.deep[u.name(class)]++
+		q := f.queueFor(u, class)
+		if !q.taken.add(q, t, t.entered) {
+			continue
 		}
-		if !t.deep || c.deep[u.name(class)] <= Depth {
-			q := f.queueFor(u, class)
-			q.taken.add(q, t, t.entered)
+		t.entries.counted = true
+		if q.writes++; c.writesOf[q.name] == 0 {
+			q.writers++
 		}
+		c.writesOf[q.name]++
+	}
+}
+
+// uncount undoes the counting of one of a write's entries.
+func (c *Connection) uncount(q *queue) {
+	q.writes--
+	if c.writesOf[q.name]--; c.writesOf[q.name] == 0 {
+		q.writers--
+		delete(c.writesOf, q.name)
 	}
 }
 
@@ -188,10 +187,8 @@ func (f *Fence) Leave(t *Ticket, answered mono.Time) (wakes []func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	t.stage.Store(uint32(left))
-	wakes = f.remove(t, answered, func(*entry) bool { return true })
-	if t.from != nil {
-		t.from.forget(t)
-	}
+	wakes = f.remove(t, answered, func(*entry) bool { return true }, nil)
+	t.from.forget(t)
 	t.wake, t.from = nil, nil
 	return wakes
 }
@@ -204,11 +201,11 @@ func (f *Fence) Recall(t *Ticket, answered mono.Time) (wakes []func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	t.launched = false
-	return f.remove(t, answered, func(e *entry) bool { return e.list == &e.queue.launched })
+	return f.remove(t, answered, func(e *entry) bool { return e.list == &e.queue.launched }, nil)
 }
 
 // remove takes some of a ticket's entries out of their queues.
-func (f *Fence) remove(t *Ticket, answered mono.Time, goes func(*entry) bool) (wakes []func()) {
+func (f *Fence) remove(t *Ticket, answered mono.Time, goes func(*entry) bool, wakes []func()) []func() {
 	t.answered = max(t.answered, answered)
 	var gone *entry
 	for link := &t.entries; *link != nil; {
@@ -217,8 +214,11 @@ func (f *Fence) remove(t *Ticket, answered mono.Time, goes func(*entry) bool) (w
 			link = &e.sibling
 			continue
 		}
-		if q := e.queue; e.list == &q.taken || e.list == &q.launched {
+		if q := e.queue; e.counted || e.list == &q.launched {
 			q.answered = max(q.answered, t.answered)
+		}
+		if e.counted {
+			t.from.uncount(e.queue)
 		}
 		e.unlink()
 		*link, e.sibling, gone = e.sibling, gone, e
@@ -231,7 +231,7 @@ func (f *Fence) remove(t *Ticket, answered mono.Time, goes func(*entry) bool) (w
 
 // release ends the waits of a queue that are over, and drops it if it is empty.
 func (f *Fence) release(q *queue, wakes []func()) []func() {
-	if q.taken.first == nil && q.launched.first == nil && f.queues[q.name] == q {
+	if q.writes == 0 && q.launched.first == nil && f.queues[q.name] == q {
 		delete(f.queues, q.name)
 		f.busy[q.slot].Add(-1)
 	}
@@ -239,15 +239,10 @@ func (f *Fence) release(q *queue, wakes []func()) []func() {
 }
 
 func (c *Connection) forget(t *Ticket) {
-	if c.writes--; c.writes == 0 {
-		c.deep = nil
-		return
+	if t.uses != nil {
+		c.writes--
 	}
-	for u, class := range t.uses.keyClasses {
-		if name := u.name(class); t.deep {
-			if c.deep[name]--; c.deep[name] == 0 {
-				delete(c.deep, name)
-			}
-		}
+	if c.commands--; c.commands == 0 {
+		c.writesOf, c.inBulk = nil, false
 	}
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -19,28 +20,56 @@ func arriving(from *Connection, access Access, key string, after time.Duration) 
 }
 
 func (f *Fence) insistFor(t *Ticket, now mono.Time) {
-	f.Await(t, func() {})
+	f.Await(t, math.MaxInt64, func() {})
 	f.Insist(now)
 }
 
-func TestAnUnsentWriteIsWaitedForOnlyAWhileAndNeverRefused(t *testing.T) {
-	for _, test := range []struct {
-		stalled bool
-		age     time.Duration
-		want    Stage
-	}{{false, Patience - time.Millisecond, Waiting}, {false, Patience, Clear}, {true, Patience / 2, Clear}} {
-		f, a := new(Fence), arriving(connected(), Writes, "k", 0)
-		a.Stalled = func() bool { return test.stalled }
-		write, read := f.Enter(a), f.Enter(arriving(connected(), Reads, "k", Patience/2))
-		if f.insistFor(read, began.Add(test.age)); read.Stage() != test.want || !write.Launch(Prompt) {
-			t.Errorf("%+v: the read is at stage %d, and the write at %d", test, read.Stage(), write.Stage())
+func stuck() *Connection {
+	c := connected()
+	c.Stuck = func(Footprint, time.Duration, int) bool { return true }
+	return c
+}
+
+// inBulk returns a connection with a deep pipeline under way.
+func (f *Fence) inBulk() *Connection {
+	c := connected()
+	for i := range Depth {
+		f.Enter(arriving(c, Sets, fmt.Sprint("bulk", i), 0))
+	}
+	return c
+}
+
+func TestAnUnsentWriteIsWaitedForOrNeverSent(t *testing.T) {
+	for writer, want := range map[*Connection]Stage{connected(): Waiting, stuck(): Clear} {
+		f := new(Fence)
+		write, unwanted := f.Enter(arriving(writer, Writes, "k", 0)), f.Enter(arriving(writer, Writes, "{k}2", 0))
+		read := f.Enter(arriving(connected(), Reads, "k", 0))
+		later := f.Enter(arriving(writer, Writes, "k", 0))
+		if f.insistFor(read, began.Add(time.Hour)); read.Stage() != want || write.Launch(Prompt) != (want == Waiting) {
+			t.Errorf("the read is at stage %d, want %d, and the write is at %d", read.Stage(), want, write.Stage())
+		}
+		if !unwanted.Launch(Prompt) || !later.Launch(Prompt) {
+			t.Error("a write that was in nobody's way has been refused")
+		}
+	}
+}
+
+func TestOnlyABulkLoadStaysBeyondItsTime(t *testing.T) {
+	f := new(Fence)
+	f.Enter(arriving(connected(), Sets, "k", 0))
+	for reader, want := range map[*Connection]int{connected(): 1, f.inBulk(): 0} {
+		read := f.Enter(arriving(reader, Reads, "k", time.Second))
+		f.Await(read, began.Add(time.Minute), func() {})
+		early, _ := f.Insist(began.Add(time.Minute - 1))
+		if due, _ := f.Insist(began.Add(time.Minute)); len(early) > 0 || len(due) != want || read.Stage() != Waiting {
+			t.Errorf("%d are woken early, and %d when their time is up, want %d; the stage is %d", len(early), len(due), want, read.Stage())
 		}
 	}
 }
 
 func TestAWriteThatIsLaunchedInTimeIsWaitedForUntilItIsRecalled(t *testing.T) {
 	f := new(Fence)
-	write, read := f.Enter(arriving(connected(), Sets, "k", 0)), f.Enter(arriving(connected(), Reads, "k", 0))
+	write, read := f.Enter(arriving(stuck(), Sets, "k", 0)), f.Enter(arriving(connected(), Reads, "k", 0))
 	write.Launch(Slow)
 	write.Land()
 	if f.insistFor(read, began.Add(time.Minute)); read.Stage() != Waiting {
@@ -62,21 +91,29 @@ func TestPipelinesThatArriveTogetherRunTogether(t *testing.T) {
 	}
 }
 
-func TestAReadWaitsForOnlySomeOfOneConnectionsWritesOfAKey(t *testing.T) {
-	f, writer := new(Fence), connected()
-	var writes []*Ticket
-	for range 10 * Depth {
-		writes = append(writes, f.Enter(arriving(writer, Sets, "k", 0)))
-	}
-	read := f.Enter(arriving(connected(), Reads, "k", time.Second))
-	for i, write := range writes {
-		if waits := read.Stage() == Waiting; waits != (i < 2*Depth) || !write.Launch(Prompt) {
-			t.Fatalf("before write %d, the read waits=%t, and the write is at stage %d", i, waits, write.Stage())
+func TestAReadPassesOnlyTheWritesThatLoadItsKey(t *testing.T) {
+	for _, test := range []struct {
+		pipelines []int
+		want      Stage
+	}{{[]int{Depth + 1}, Waiting}, {[]int{Depth + 2}, Clear}, {[]int{Depth, Depth}, Clear}, {[]int{10 * Depth, 1}, Waiting}} {
+		f := new(Fence)
+		var all []*Ticket
+		for _, length := range test.pipelines {
+			writer := connected()
+			for range length {
+				all = append(all, f.Enter(arriving(writer, Sets, "k", 0)))
+			}
 		}
-		f.Leave(write, 0)
-	}
-	if len(f.queues) > 0 || len(writer.deep) > 0 {
-		t.Error("something is left in the fence")
+		read := f.Enter(arriving(connected(), Reads, "k", time.Second))
+		if read.Stage() != test.want {
+			t.Errorf("%+v: the read is at stage %d", test, read.Stage())
+		}
+		for _, ticket := range append(all, read) {
+			f.Leave(ticket, 0)
+		}
+		if f.isBusy(arriving(nil, Reads, "k", 0).Uses[0]) {
+			t.Errorf("%+v: something is left in the fence", test)
+		}
 	}
 }
 
@@ -117,28 +154,26 @@ func TestACrowdOfWritersIsAskedOnlyForACommandThatHasWaited(t *testing.T) {
 }
 
 // Otherwise the commands that queue for a slot that is down would each take longer than the last.
-func TestACommandGainsTimeOnlyFromAnAnswerOfTheCluster(t *testing.T) {
+func TestOnlyABulkLoadGainsTimeAndOnlyFromAnAnswerOfTheCluster(t *testing.T) {
 	f, a := new(Fence), arriving(connected(), Sets, "k", 0)
-	served := f.Enter(a)
-	f.Enter(a)
-	read := f.Enter(arriving(connected(), Reads, "k", 0))
+	served, failed := f.Enter(a), f.Enter(a)
+	lone := f.Enter(arriving(connected(), Reads, "k", 2*Grace))
+	read := f.Enter(arriving(f.inBulk(), Reads, "k", 2*Grace))
 	f.Leave(served, began.Add(time.Second))
-	if f.insistFor(read, began.Add(time.Minute)); read.Stage() != Clear || read.Answered() != began.Add(time.Second) {
+	if f.Leave(failed, 0); lone.Answered() != 0 {
+		t.Error("a lone command has gained time")
+	}
+	if read.Stage() != Clear || read.Answered() != began.Add(time.Second) {
 		t.Errorf("the read is at stage %d, and its time runs from %v", read.Stage(), read.Answered().Sub(began))
 	}
 }
 
-func TestAWideWriteTakesFewQueuesAndStillCoversItsSlots(t *testing.T) {
-	f, a := new(Fence), Arrival{From: &Connection{HungUp: func(mono.Time) bool { return true }}, Now: began}
+func TestAWideWriteIsWaitedForUnderItsLastKey(t *testing.T) {
+	f, a := new(Fence), Arrival{From: connected(), Now: began}
 	for i := range 4000 {
 		a.Uses.Add(Writes, fmt.Append(nil, "{k}", i))
 	}
-	a.Uses.Add(Reads, []byte("last"))
-	a.Uses.Add(Writes, []byte("last"))
-	if f.Enter(a).Launch(Slow); len(f.queues) > 2*mostKeys {
-		t.Errorf("it takes %d queues", len(f.queues))
-	}
-	if f.Enter(arriving(connected(), Reads, "last", time.Second)).Stage() != Waiting {
-		t.Error("a read of its last key passes it after the hang-up")
+	if f.Enter(a); f.Enter(arriving(connected(), Reads, "{k}3999", time.Second)).Stage() != Waiting {
+		t.Error("a read of its last key passes it")
 	}
 }

@@ -78,27 +78,6 @@ func (f *Footprint) AddBasket(r *basket.Request) {
 	}
 }
 
-// mostKeys is how many of a command's uses a Fence keeps apart. Each takes time under a lock that all commands share.
-const mostKeys = 64
-
-// coarsened returns a footprint in which the uses beyond mostKeys stand for their slots, as those of a script do.
-func (f Footprint) coarsened() Footprint {
-	var seen [slot.Count]Access
-	few := slices.Clone(f[:mostKeys])
-	for _, u := range f[mostKeys:] {
-		whole := ReadsSlot
-		if u.writes() {
-			whole = WritesSlot
-		}
-		if u.slot == everySlot {
-			few = append(few, u)
-		} else if seen[u.slot] < whole {
-			seen[u.slot], few = whole, append(few, Use{slot: u.slot, access: whole})
-		}
-	}
-	return few
-}
-
 // Slots returns each of them once.
 func (f Footprint) Slots() []int {
 	slots := make([]int, len(f))

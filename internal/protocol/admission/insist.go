@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -61,20 +60,20 @@ func (f *Fence) callRoll(r roll, now mono.Time) {
 	}
 }
 
-// Await reports whether a ticket is still Waiting. If so, wake is returned by the call that ends the wait.
-// If first is set, the caller must begin to Insist.
-func (f *Fence) Await(t *Ticket, wake func()) (waiting, first bool) {
+// Await reports whether a ticket is still Waiting. If so, wake is returned by the call that changes that. Unless its connection is
+// in bulk, wake is also returned by the first Insist from the given time on. If first is set, the caller must begin to Insist.
+func (f *Fence) Await(t *Ticket, until mono.Time, wake func()) (waiting, first bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if t.Stage() != Waiting {
 		return false, false
 	}
-	t.wake, f.awaited = wake, append(f.awaited, t)
+	t.wake, t.until, f.awaited = wake, until, append(f.awaited, t)
 	return true, len(f.awaited) == 1
 }
 
 // Insist must be called from time to time, for as long as it returns again. It takes out of the awaited commands' way the writes
-// of other keys whose clients are there, and the unsent ones that are Stalled or whose Patience is up.
+// of other keys whose clients are there, and refuses those that are Stuck.
 func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -87,15 +86,19 @@ func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
 	}
 	f.callRoll(r, now)
 	for _, q := range queues {
-		q.passUnsent(now.Add(-cmp.Or(f.patience, Patience)))
-		wakes = f.release(q, wakes)
+		wakes = f.clearWay(q, now, wakes)
+	}
+	for _, t := range f.awaited {
+		if t.wake != nil && t.until <= now && !t.from.inBulk {
+			t.answered, wakes = now, t.endWait(wakes)
+		}
 	}
 	return wakes, again
 }
 
 // inTheWay returns the queues in which awaited tickets wait, and whether there are such tickets.
 func (f *Fence) inTheWay(now mono.Time) (queues []*queue, some bool) {
-	f.awaited = slices.DeleteFunc(f.awaited, func(t *Ticket) bool { return t.Stage() != Waiting })
+	f.awaited = slices.DeleteFunc(f.awaited, func(t *Ticket) bool { return t.wake == nil })
 	for _, t := range f.awaited {
 		for e := t.entries; e != nil; e = e.sibling {
 			if q := e.queue; e.list != nil && e.list != &q.taken && e.list != &q.launched && q.insistedAt != now {
@@ -107,13 +110,26 @@ func (f *Fence) inTheWay(now mono.Time) (queues []*queue, some bool) {
 	return queues, len(f.awaited) > 0
 }
 
-// passUnsent drops the unsent writes that are Stalled, or were taken in up to some time.
-func (q *queue) passUnsent(upTo mono.Time) {
-	for e := q.taken.first; e != nil; {
-		w, next := e.ticket, e.next
-		if !w.launched && (e.at <= upTo || w.stalled != nil && w.stalled()) {
-			e.unlink()
+// clearWay refuses the first writes of a queue for as long as they are Stuck, and ends the waits that are over.
+func (f *Fence) clearWay(q *queue, now mono.Time, wakes []func()) []func() {
+	for {
+		before := q.taken.first
+		if q.passLoad(); q.taken.first != before {
+			q.answered = now
 		}
-		e = next
+		if wakes = f.release(q, wakes); q.taken.first == nil {
+			return wakes
+		}
+		w := q.taken.first.ticket
+		if w.launched || !q.awaits(w) || w.from.Stuck == nil || !w.from.Stuck(w.uses, now.Sub(w.entered), int(q.slot)) {
+			return wakes
+		}
+		w.stage.Store(uint32(Refused))
+		wakes = f.remove(w, now, func(*entry) bool { return true }, w.endWait(wakes))
 	}
+}
+
+// awaits reports whether some command waits for an unsent write.
+func (q *queue) awaits(w *Ticket) bool {
+	return slices.ContainsFunc(q.waits[:forLaunched], func(l list) bool { return l.last != nil && l.last.at >= w.entered })
 }

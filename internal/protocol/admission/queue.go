@@ -8,6 +8,8 @@ type queue struct {
 	// A write can be in either or both. In launched its time is that of its launch.
 	taken, launched list
 	waits           [waitKinds]list
+	// writes counts those of a key that are in the Fence, even if they are no longer in taken, and writers their connections.
+	writes, writers int32
 	// answered is the latest time with which a write has left.
 	answered mono.Time
 	// The clients of the launched writes were last asked at calledAt, and were all there at presentAt.
@@ -37,6 +39,7 @@ func (q *queue) awaitedBy(kind waitKind) *list {
 }
 
 func (q *queue) follow(t *Ticket, takenUpTo mono.Time) {
+	q.passLoad()
 	if q.wait(t, forLaunched, t.entered-1); takenUpTo == t.entered-1 {
 		q.wait(t, forTaken, takenUpTo)
 	} else {
@@ -50,8 +53,17 @@ func (q *queue) wait(t *Ticket, kind waitKind, upTo mono.Time) {
 	}
 }
 
+// passLoad stops listing the first writes as taken, if their connections are loading the key. Otherwise each command on a
+// pool would wait for whole pipelines of takes.
+func (q *queue) passLoad() {
+	for q.writes-q.writers > Depth && q.taken.first != nil && q.taken.first.ticket.from.writesOf[q.name] > 1 {
+		q.taken.first.unlink()
+	}
+}
+
 // release ends the waits that are over.
 func (q *queue) release(wakes []func()) []func() {
+	q.passLoad()
 	for kind := range waitKinds {
 		for e := q.waits[kind].first; e != nil; e = q.waits[kind].first {
 			if q.awaitedBy(kind).hasAnyUpTo(e.at) && (kind != forAbsent || q.presentAt <= e.at) {
@@ -60,8 +72,8 @@ func (q *queue) release(wakes []func()) []func() {
 			e.unlink()
 			t := e.ticket
 			t.answered = max(t.answered, q.answered)
-			if t.awaited--; t.awaited == 0 && t.move(Waiting, Clear) && t.wake != nil {
-				wakes, t.wake = append(wakes, t.wake), nil
+			if t.awaited--; t.awaited == 0 && t.move(Waiting, Clear) {
+				wakes = t.endWait(wakes)
 			}
 		}
 	}
@@ -80,6 +92,8 @@ type entry struct {
 	previous, next *entry
 	// sibling is the ticket's next.
 	sibling *entry
+	// counted is set if it is one of its queue's writes.
+	counted bool
 }
 
 func (l *list) hasAnyUpTo(at mono.Time) bool { return l.first != nil && l.first.at <= at }

@@ -10,19 +10,19 @@ import (
 type Ticket struct {
 	fence *Fence
 	stage atomic.Uint32
-	// deep is set if it came beyond its connection's Depth, and launched from its Launch until any Recall.
-	deep, launched bool
+	// launched is set from its Launch until any Recall.
+	launched bool
 	// entered is the time, made unique.
 	entered, answered mono.Time
 	// awaited counts its entries that are waits.
 	awaited int
 	entries *entry
-	wake    func()
-
-	// These are a write's.
-	from    *Connection
-	uses    Footprint
-	stalled func() bool
+	// wake and until are as given to Await.
+	wake  func()
+	until mono.Time
+	from  *Connection
+	// uses is nil unless it writes.
+	uses Footprint
 }
 
 // Stage is how far a Ticket has got.
@@ -35,6 +35,8 @@ const (
 	Clear
 	// Launched means that the write may be on its way.
 	Launched
+	// Refused means that the write was Stuck in another command's way, and must never be sent.
+	Refused
 	left
 )
 
@@ -58,11 +60,21 @@ func (t *Ticket) Stage() Stage {
 
 func (t *Ticket) move(from, to Stage) bool { return t.stage.CompareAndSwap(uint32(from), uint32(to)) }
 
-// Answered is for a ticket that has stopped Waiting. It returns the latest time with which a write in its way left.
-// The command's own time starts afresh then.
+func (t *Ticket) endWait(wakes []func()) []func() {
+	if t.wake != nil {
+		wakes, t.wake = append(wakes, t.wake), nil
+	}
+	return wakes
+}
+
+// Answered is for a ticket whose wait has ended, and returns from when the command's time starts afresh. That is zero
+// unless its connection is in bulk, and then the latest time with which a write in its way left.
 func (t *Ticket) Answered() mono.Time {
 	t.fence.mu.Lock()
 	defer t.fence.mu.Unlock()
+	if t.from == nil || !t.from.inBulk {
+		return 0
+	}
 	return t.answered
 }
 

@@ -76,7 +76,7 @@ func (c *caller) Bundle(read *resp.Pipelined) bool {
 	if s.cluster == nil || read.RESP3 != s.resp3 {
 		return false
 	}
-	if waits := c.enter(read.Uses, s.began, nil); waits != nil {
+	if waits := c.enter(read.Uses, s.began); waits != nil {
 		c.gateway.leave(waits, time.Time{})
 		return false
 	}

@@ -34,6 +34,7 @@ type caller struct {
 	lately atomic.Int64
 
 	connection admission.Connection
+	detours    detours
 	// onlyReads is as in Expect.
 	onlyReads bool
 
@@ -43,7 +44,7 @@ type caller struct {
 
 func (g *Gateway) newCaller(from netip.Addr, sender *kv.Sender, account *account, charged *fair.Account) *caller {
 	c := &caller{gateway: g, source: g.sources.join(from), sender: sender, account: account, charged: charged}
-	c.connection.HungUp = c.hungUpBy
+	c.connection.HungUp, c.connection.Stuck = c.hungUpBy, c.isStuck
 	return c
 }
 
@@ -63,7 +64,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 
 	c.mu.Lock()
 	for _, f := range commands {
-		f.Ticket = c.enter(f.Uses, now, nil)
+		f.Ticket = c.enter(f.Uses, now)
 		c.lineUp(f)
 	}
 	for _, l := range c.opened {

@@ -13,6 +13,7 @@ var (
 	errHungUp  = wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes")
 	errPaused  = wire.Errorf(wire.TryAgain, "the write was not run, because the gateway was paused while it waited")
 	errFenced  = wire.Errorf(wire.TryAgain, "an earlier write of its keys has not ended; see tutti status")
+	errStuck   = wire.Errorf(wire.TryAgain, "the write was not run, because it waited for a slot that is down or for its client to read replies, and another client needed its keys")
 	errBusy    = wire.Errorf(wire.TryAgain, "the cluster or the gateway is overloaded")
 	errNoReply = wire.Errorf(wire.ClusterDown, "no leader answered in time; see tutti status")
 	errClosing = wire.Errorf(wire.ClusterDown, "the gateway is shutting down")
@@ -68,6 +69,9 @@ func notApplied(obstacle error) *wire.Error {
 
 // neverSent is notApplied for a command that the fence may have stopped.
 func neverSent(t *admission.Ticket, obstacle error) *wire.Error {
+	if t.Stage() == admission.Refused {
+		return errStuck
+	}
 	if t.Stage() == admission.Waiting && obstacle == nil {
 		return errFenced
 	}

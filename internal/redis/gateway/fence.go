@@ -50,10 +50,10 @@ func (c *caller) hungUpBy(by mono.Time) bool {
 	return !c.sender.SeenAfter(by-1) && !c.sender.Connected(by)
 }
 
-// enter takes in a command. Stalled is as in admission.Arrival.
-func (c *caller) enter(uses admission.Footprint, now time.Time, stalled func() bool) *admission.Ticket {
+// enter takes in a command.
+func (c *caller) enter(uses admission.Footprint, now time.Time) *admission.Ticket {
 	g := c.gateway
-	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), OnlyReads: c.onlyReads, Stalled: stalled})
+	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), OnlyReads: c.onlyReads})
 }
 
 // recall is for commands that are about to wait for their caller or for more turns at a node, which may take any time.
@@ -88,10 +88,10 @@ func wakeAll(wakes []func()) {
 	}
 }
 
-// awaitFence calls then once the ticket has stopped waiting. The time is as for takeTurn.
-func (g *Gateway) awaitFence(t *admission.Ticket, then func(answered time.Time)) {
+// awaitFence calls then once the ticket has stopped waiting, or has failed to by the deadline. Its time is as for takeTurn.
+func (g *Gateway) awaitFence(t *admission.Ticket, deadline time.Time, then func(answered time.Time)) {
 	wake := func() { then(g.pauses.timeOf(t.Answered())) }
-	switch waiting, first := g.fence.Await(t, wake); {
+	switch waiting, first := g.fence.Await(t, g.pauses.instant(deadline), wake); {
 	case !waiting:
 		wake()
 	case first:
@@ -100,7 +100,7 @@ func (g *Gateway) awaitFence(t *admission.Ticket, then func(answered time.Time))
 }
 
 // The pause between two calls of Insist is several times as long as the last took, within these bounds.
-const soonestInsist, latestInsist = 5 * time.Millisecond, 100 * time.Millisecond
+const soonestInsist, latestInsist = 5 * time.Millisecond, 50 * time.Millisecond
 
 func (g *Gateway) insist() {
 	began := time.Now()
@@ -115,7 +115,7 @@ func (g *Gateway) insist() {
 func (g *Gateway) awaitTicket(t *admission.Ticket, deadline time.Time) bool {
 	if t.Stage() == admission.Waiting {
 		woken := make(chan struct{})
-		g.awaitFence(t, func(time.Time) { close(woken) })
+		g.awaitFence(t, deadline, func(time.Time) { close(woken) })
 		select {
 		case <-woken:
 		case <-time.After(time.Until(deadline)):
@@ -134,16 +134,4 @@ func (c *caller) passFence(uses admission.Footprint, deadline time.Time) bool {
 	t := c.enterRead(uses)
 	defer c.gateway.leave(t, time.Time{})
 	return c.gateway.awaitTicket(t, deadline)
-}
-
-// awaitWrites is passFence without a deadline. It returns a time as for takeTurn.
-func (c *caller) awaitWrites(uses admission.Footprint) time.Time {
-	t := c.enterRead(uses)
-	if t == nil {
-		return time.Time{}
-	}
-	defer c.gateway.leave(t, time.Time{})
-	woken := make(chan time.Time, 1)
-	c.gateway.awaitFence(t, func(answered time.Time) { woken <- answered })
-	return <-woken
 }

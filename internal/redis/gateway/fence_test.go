@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // slowWay is a node that the next request reaches only when it is let through.
@@ -38,9 +36,7 @@ func gatewayTo(t *testing.T, n resp.Backend, l net.Listener) *Gateway {
 	server := resp.NewServer(resp.Config{Backend: n, Flushable: true})
 	go server.Serve(l)
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
-	g := startGateway(t, Config{Addrs: []string{l.Addr().String()}})
-	g.fence.SetPatience(time.Hour) // A busy machine must not use it up.
-	return g
+	return startGateway(t, Config{Addrs: []string{l.Addr().String()}})
 }
 
 func startSlowWay(t *testing.T) (*slowWay, *Gateway) {
@@ -118,7 +114,7 @@ func TestAReadOfAPoolWaitsForTheReleaseOfItsLastClaim(t *testing.T) {
 func (g *Gateway) fences(key string) bool {
 	var uses admission.Footprint
 	uses.Add(admission.Reads, []byte(key))
-	read := (&caller{gateway: g, onlyReads: true}).enter(uses, time.Now(), nil)
+	read := (&caller{gateway: g, onlyReads: true}).enter(uses, time.Now())
 	defer g.leave(read, time.Time{})
 	return read != nil
 }
@@ -149,10 +145,7 @@ func TestACommandWaitsForAllOfAFlush(t *testing.T) {
 
 func TestAFlushThatTheClusterRefusesStaysOutOfTheFence(t *testing.T) {
 	_, g, c := setUp(t)
-	var uses admission.Footprint
-	uses.Add(admission.Sets, []byte("k"))
-	endless := (&caller{gateway: g, connection: admission.Connection{HungUp: func(mono.Time) bool { return false }}}).enter(uses, time.Now(), nil)
-	endless.Launch(admission.Prompt)
+	g.takeInWrite("k").Launch(admission.Prompt)
 	c.script("FLUSHALL => ERR FLUSHALL and FLUSHDB work only...")
 }
 
@@ -178,15 +171,15 @@ func TestNoCommandWaitsForAWriteOfOtherKeys(t *testing.T) {
 	}
 }
 
-func TestAWriteThatCannotBeSentIsPassedAndNotRefused(t *testing.T) {
+func TestAWriteThatIsPassedNeverApplies(t *testing.T) {
 	large := strings.Repeat("l", 1<<20)
 	for _, test := range []struct {
 		name, key      string
 		write, replies []string
 	}{
-		{"it is unsent", "{k}2", []string{"SET {k}2 late"}, []string{"OK"}},
+		{"it is unsent", "{k}2", []string{"SET {k}2 late"}, []string{"NOTAPPLIED..."}},
 		// This reply is larger than any backlog, so the write is sent again only once all earlier replies have been taken.
-		{"it has been turned down", "other", []string{"MULTI", "MGET other other other other", "SET other late", "EXEC"}, []string{"OK", "QUEUED", "QUEUED", "[[l..."}},
+		{"it has been turned down", "other", []string{"MULTI", "MGET other other other other", "SET other late", "EXEC"}, []string{"OK", "QUEUED", "QUEUED", "NOTAPPLIED..."}},
 	} {
 		t.Run("its caller takes no replies, and "+test.name, func(t *testing.T) {
 			_, g, c := setUp(t)
@@ -197,7 +190,7 @@ func TestAWriteThatCannotBeSentIsPassedAndNotRefused(t *testing.T) {
 			await(t, "the write has been taken in", func() bool { return g.fences(test.key) })
 			call(t, g).script("GET " + test.key + " => " + large)
 			c.expect(append(slices.Repeat([]string{large}, reads), test.replies...)...)
-			c.script("GET " + test.key + " => late")
+			c.script("GET " + test.key + " => " + large)
 		})
 	}
 	t.Run("another of its slots is down", func(t *testing.T) {
@@ -205,13 +198,14 @@ func TestAWriteThatCannotBeSentIsPassedAndNotRefused(t *testing.T) {
 		l := listenAnywhere(t)
 		var up atomic.Bool
 		g := gatewayTo(t, choosy{newTestNode(l), kv.Electing, func(r *kv.Request) bool { return r.Slot == slot.Of("b") && !up.Load() }}, l)
-		g.fence.SetPatience(time.Millisecond)
 		c := call(t, g)
-		c.send("GET b", "MSET a late b late")
-		await(t, "the write has been taken in", func() bool { return g.fences("a") })
-		call(t, g).script("GET a => nil")
+		c.send("GET b", "MSET a late b late", "SET {a}2 late")
+		await(t, "the writes have been taken in", func() bool { return g.fences("{a}2") })
+		call(t, g).script("MGET a {a}2 => [nil nil]")
 		up.Store(true)
-		c.expect("nil", "OK")
+		c.reply()
+		c.expect("NOTAPPLIED...", "NOTAPPLIED...")
+		c.script("MGET a {a}2 => [nil nil]")
 	})
 }
 
@@ -266,7 +260,7 @@ func TestAReadHasNoPartOfADeepPipelineRefused(t *testing.T) {
 	if !g.fences("{k}seat") {
 		t.Error("a read of the busy key has waited for the whole pipeline")
 	}
-	reader.script("GET {k}seat => ann")
+	reader.insist("GET {k}seat", "ann")
 	writer.expect(append(slices.Repeat([]string{"OK", "v"}, pairs-1), "OK")...)
 }
 
@@ -278,16 +272,33 @@ func TestAReadWaitsForTheEndOfAPipelineThatIsBeingAnswered(t *testing.T) {
 	reader.script("SET k v => OK")
 	writer.send(append(slices.Repeat([]string{"SET k v", "GET k"}, 20), "SET {k}seat ann")...)
 	writer.expect("OK", "v")
-	reader.script("GET {k}seat => ann")
+	reader.insist("GET {k}seat", "ann")
 }
 
-func TestASurveyLosesNeitherItsTimeNorOthersTheirPlacesAtTheFence(t *testing.T) {
-	_, g, c := setUp(t)
-	c.script("SET k v => OK")
+// insist sends a read for as long as its time runs out.
+func (c *testCaller) insist(read, want string) {
+	c.t.Helper()
+	got := "NOTAPPLIED"
+	for strings.Contains(got, "NOTAPPLIED") {
+		c.send(read)
+		got = c.reply()
+	}
+	if got != want {
+		c.t.Errorf("%s gets %q, want %q", read, got, want)
+	}
+}
+
+// takeInWrite stands for a write of another caller, who is not stuck.
+func (g *Gateway) takeInWrite(key string) *admission.Ticket {
 	var uses admission.Footprint
-	uses.Add(admission.Sets, nil) // It is in the first slot.
+	uses.Add(admission.Sets, []byte(key))
 	writer := &caller{gateway: g, connection: admission.Connection{HungUp: func(mono.Time) bool { return false }}}
-	write := writer.enter(uses, time.Now(), nil)
+	return writer.enter(uses, time.Now())
+}
+
+func TestASurveyHasNoPlaceWhileItIsAtTheFence(t *testing.T) {
+	_, g, c := setUp(t)
+	write := g.takeInWrite("") // It is in the first slot.
 	write.Launch(admission.Prompt)
 	var counters []*testCaller
 	for range 2 * maxSurveys {
@@ -295,32 +306,45 @@ func TestASurveyLosesNeitherItsTimeNorOthersTheirPlacesAtTheFence(t *testing.T) 
 		counter.send("DBSIZE")
 		counters = append(counters, counter)
 	}
-	c.send("SCAN 0")
-	time.Sleep(answerWithin + 100*time.Millisecond)
-	g.leave(write, time.Now())
-	c.expect("[...")
 	for _, counter := range counters {
-		counter.expect("1")
+		counter.expect("NOTAPPLIED " + errFenced.Text)
+	}
+	g.leave(write, time.Now())
+	c.script("DBSIZE => 0")
+}
+
+func TestACommandNeitherPassesAWriteNorWaitsBeyondItsTime(t *testing.T) {
+	_, g, _ := setUp(t)
+	defer g.leave(g.takeInWrite("k"), time.Time{})
+	time.Sleep(2 * admission.Grace)
+	var callers []*testCaller
+	for _, command := range []string{"GET k", "SET k v", "MGET k other", "MSET k v another v"} {
+		c := call(t, g)
+		c.send(command)
+		callers = append(callers, c)
+	}
+	for _, c := range callers {
+		if got := c.reply(); !strings.HasSuffix(got, errFenced.Text) {
+			t.Errorf("a command gets %q", got)
+		}
 	}
 }
 
-func TestKnownR63ALoneCommandTakesLongerBehindAnothersWrite(t *testing.T) {
-	n, g := startSlowWay(t)
-	first, second := call(t, g), call(t, g)
-	first.script("EXISTS k => 0")
-	n.holdsNext.Store(true)
-	first.send("SET k ann")
-	held, began := <-n.held, time.Now()
-	n.holdsNext.Store(true)
-	second.send("SET k bob")
-	time.Sleep(answerWithin / 3)
-	n.testNode.Submit(held)
-	var failure error
-	if second.reply(); time.Since(began) > 1500*time.Millisecond {
-		failure = errors.New("the second caller has waited for over 1.5 s")
+func TestALoneCommandGainsNoTimeBehindAnothersWrite(t *testing.T) {
+	for _, command := range []string{"MSET k v {k}2 v", "MSET k v {k}2 v other v"} {
+		t.Run(command, func(t *testing.T) {
+			n, g, c := setUp(t)
+			write := g.takeInWrite("k")
+			write.Launch(admission.Prompt)
+			n.always(kv.Electing)
+			c.send(command)
+			await(t, "the command has been taken in", func() bool { return g.fences("{k}2") })
+			g.leave(write, time.Now().Add(time.Hour))
+			if c.reply() == "closed" {
+				t.Error("its time has started afresh")
+			}
+		})
 	}
-	n.testNode.Submit(<-n.held)
-	knownbug.Expect(t, "R63", failure)
 }
 
 // stepped is a node that hands each request of one slot to the test.
@@ -342,21 +366,13 @@ func (n stepped) Submit(requests []*kv.Request) {
 
 func (n stepped) serve(req *kv.Request) { n.testNode.Submit([]*kv.Request{req}) }
 
+// The node serves the early writes of a run, and turns down the others.
 func TestAReadDoesNotWaitForTheRestOfACostlyRunToBeSentAgain(t *testing.T) {
-	must(t, readBesideCostlyRun(t, 2*admission.Depth))
-}
-
-func TestKnownS67AReadWaitsForTheFirstCostlyWritesHoweverOftenTheyAreSent(t *testing.T) {
-	knownbug.Expect(t, "S67", readBesideCostlyRun(t, 1))
-}
-
-// readBesideCostlyRun has a node serve some early writes of a run, and turn down the last. It returns an error if a read waits for that one's next try.
-func readBesideCostlyRun(t *testing.T, early int) (failure error) {
+	const early = 2 * admission.Depth
 	t.Parallel()
 	l := listenAnywhere(t)
 	n := stepped{newTestNode(l), slot.Of("k"), make(chan *kv.Request, maxRun)}
 	g := gatewayTo(t, n, l)
-	g.fence.SetPatience(time.Millisecond)
 	c := call(t, g)
 	c.script("EXISTS other => 0")
 	// The writes gather behind a costly one, and so travel as one costly run.
@@ -386,12 +402,11 @@ func readBesideCostlyRun(t *testing.T, early int) (failure error) {
 	next.Finish(kv.Late, 0)
 	again := <-n.held
 	if !g.awaitTicket(read, time.Now().Add(answerWithin/2)) {
-		failure = errors.New("the read waits for a write that was sent again after it came")
+		t.Error("the read waits for a write that was sent again after it came")
 	}
 	if reader.passFence(uses, time.Now().Add(4*soonestInsist)) {
 		t.Error("a later read has passed the write that is under way again")
 	}
 	n.serve(again)
 	c.expect(slices.Repeat([]string{"OK"}, early+3)...)
-	return failure
 }

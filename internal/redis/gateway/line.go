@@ -151,7 +151,7 @@ func (l *line) advance() {
 		case cluster == nil:
 			time.AfterFunc(l.retryPause(now), l.advance)
 		case fenced:
-			l.caller.gateway.awaitFence(l.waiting[0].Ticket, l.takeTurn)
+			l.caller.gateway.awaitFence(l.waiting[0].Ticket, l.deadline(l.waiting[0]), l.takeTurn)
 		case !l.findPlace(cluster):
 			go l.awaitPlace(cluster)
 		case !l.prepare(now):
@@ -201,11 +201,11 @@ func (l *line) awaitPlace(cluster *client.Client) {
 	l.advance()
 }
 
-// failHopeless ends the first commands, for as long as their time is up. Deadlines rise along a line.
+// failHopeless ends the first commands, for as long as their time is up or the fence has refused them. Deadlines rise along a line.
 func (l *line) failHopeless(now time.Time) {
 	failed := 0
 	for _, f := range l.waiting {
-		if now.Before(l.deadline(f)) {
+		if now.Before(l.deadline(f)) && f.Ticket.Stage() != admission.Refused {
 			break
 		}
 		l.fail(f, neverSent(f.Ticket, l.obstacle))
@@ -392,7 +392,7 @@ func (l *line) makeRoom(tooBig *wire.Error) {
 	}
 	l.caller.gateway.recall(l.waiting[:min(len(l.waiting), maxRun)]...)
 	// The margin lets a value that keeps growing be read at last.
-	l.waiting[0].Reserve(size+size/8, func(waited bool, err *wire.Error) {
+	l.caller.detours.reserve(l.waiting[0], size+size/8, func(waited bool, err *wire.Error) {
 		l.justAnswered = l.justAnswered || waited
 		if l.waiting[0].Unheard() {
 			// A few bytes of requests can stand for gigabytes of replies.

@@ -44,8 +44,9 @@ func (c *caller) Span(f *resp.Forwarded, call command.Call) {
 			s.awaited++
 		}
 	}
-	f.Ticket = c.enter(f.Uses, time.Now(), s.call.MetOutage)
+	f.Ticket = c.enter(f.Uses, time.Now())
 	c.mu.Unlock()
+	c.detours.add(s, slots)
 	s.takeTurn(f.Arrived)
 }
 
@@ -68,13 +69,13 @@ func (s *span) start() {
 	switch {
 	case s.call.Timeout <= 0 && cluster == nil:
 		s.fail(notApplied(c.account.lastTrouble()))
-	case s.call.Timeout <= 0:
+	case s.call.Timeout <= 0, f.Ticket.Stage() == admission.Refused:
 		s.fail(neverSent(f.Ticket, nil))
 	case cluster == nil:
 		time.AfterFunc(retryAfter, s.start)
 	case f.Ticket.Stage() == admission.Waiting:
 		s.awaited++
-		c.gateway.awaitFence(f.Ticket, s.takeTurn)
+		c.gateway.awaitFence(f.Ticket, deadline, s.takeTurn)
 	default:
 		s.call.Span(client.Span{Args: s.args, Room: s.room, Sender: s, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
 		cluster.Start(&s.call)
@@ -111,9 +112,9 @@ func (s *span) ended() {
 		s.room = size + size/8
 		f.Ticket.Land()
 		s.caller.gateway.recall(f)
-		f.Reserve(valueCopies*s.room, s.roomMade)
+		s.caller.detours.reserve(f, valueCopies*s.room, s.roomMade)
 	default:
-		s.fail(cmp.Or(lastingError(err), s.hindrance(time.Now()), notApplied(err)))
+		s.fail(cmp.Or(lastingError(err), s.hindrance(time.Now()), neverSent(f.Ticket, err)))
 	}
 }
 
@@ -123,6 +124,7 @@ func (s *span) fail(err *wire.Error) {
 }
 
 func (s *span) endTurns(answered time.Time) {
+	s.caller.detours.remove(s)
 	for i := range s.turns {
 		s.caller.endTurn(&s.turns[i], answered)
 	}

@@ -48,7 +48,9 @@ func (c *caller) survey(arrived time.Time, beginsWith func(surveyed) admission.F
 	}
 	s := surveyed{Client: c.account.client.Load()}
 	s.ensembles = s.Ensembles()
-	s.deadline = g.answerBy(later(arrived, c.awaitWrites(beginsWith(s))))
+	if s.deadline = g.answerBy(arrived); !c.passFence(beginsWith(s), s.deadline) {
+		return errFenced
+	}
 	ctx, cancel := context.WithDeadline(context.Background(), s.deadline)
 	defer cancel()
 	err := errBusy
@@ -151,7 +153,7 @@ func (c *caller) Flush(arrived time.Time) *wire.Error {
 		}
 		var uses admission.Footprint
 		uses.AddEverything()
-		f := &resp.Forwarded{Received: arrived, Ticket: c.enter(uses, time.Now(), nil)}
+		f := &resp.Forwarded{Received: arrived, Ticket: c.enter(uses, time.Now())}
 		defer func() { g.leave(f.Ticket, time.Now()) }()
 		if !g.awaitTicket(f.Ticket, cluster.deadline) || !f.Ticket.Launch(admission.Slow) {
 			return errFenced

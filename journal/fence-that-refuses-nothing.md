@@ -1,5 +1,7 @@
 # A fence that refuses nothing
 
+The rules for unsent writes that are described here have been replaced by [a fence without patience](fence-without-patience.md).
+
 ## The problem
 
 [The second fence](fence-that-waits.md) had a command wait for another connection's unsent write for as long as that took. Nothing bounds that time, so the gateway had to guess which writes were stuck, and refuse those. It had four signs, and an independent test found them wrong in both directions: a sound caller was refused ([S66](s66-steady-reader.md)), and sound callers were stalled ([S67](s67-scripts-stall-a-slot.md), [S68](s68-dead-ensemble-at-the-fence.md)). That was the third round of such regressions from 0.3.0.

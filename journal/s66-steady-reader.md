@@ -6,4 +6,6 @@ An independent test pipelined 600 commands with replies of 100 kB, and read them
 
 **The fix.** [The fence refuses nothing](fence-that-refuses-nothing.md). Such a write is passed after 250 ms at most, which is what a reader of its key pays.
 
-**Tests.** `gateway.TestAWriteThatCannotBeSentIsPassedAndNotRefused`.
+**Later.** [A later fence](fence-without-patience.md) has the reader of that key wait. The write is refused only if its caller makes no room for a reply for 400 ms.
+
+**Tests.** `admission.TestAnUnsentWriteIsWaitedForOrNeverSent`.

@@ -6,4 +6,6 @@ An independent test froze two of an ensemble's three peers. Takes from a sound p
 
 **The fix.** [The wait is bounded](fence-that-refuses-nothing.md), whatever holds the write up. That page has the figures and the cost.
 
-**Tests.** `admission.TestAnUnsentWriteIsWaitedForOnlyAWhileAndNeverRefused`, `gateway.TestAWriteThatCannotBeSentIsPassedAndNotRefused` and `sim.TestGateways`.
+**Later.** [A later fence](fence-without-patience.md) refuses such a write instead of sending it after it has been passed.
+
+**Tests.** `gateway.TestAWriteThatIsPassedNeverApplies` and `sim.TestGateways`.

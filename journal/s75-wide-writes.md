@@ -6,4 +6,6 @@ An independent test had 200 connections delete the same 4,000 keys of one slot, 
 
 **The fix.** The fence keeps apart only a command's first 64 uses of keys. The rest stand for their slots, as a script's unnamed keys do. The longest of those deletes took 0.34 s, in one run. The cost is that a large write's further keys are protected only by its caller's hang-up, as in 0.3.0.
 
-**Tests.** `admission.TestAWideWriteTakesFewQueuesAndStillCoversItsSlots`.
+**Later.** [A later fence](fence-without-patience.md) has a cheaper sweep, and keeps all keys apart again.
+
+**Tests.** `admission.TestAWideWriteIsWaitedForUnderItsLastKey`.

@@ -8,4 +8,6 @@ An independent test ran 100 pipelines of 400 commands through a gateway, beside 
 
 **The fix.** A survey waits before it asks for a place, and its time starts afresh from the answer that it waited for. A `SCAN` ends its page where it would have to wait again. In three runs none was refused. The median `SCAN` took 311 to 376 ms, against 178 to 193 ms with 0.3.0.
 
-**Tests.** `gateway.TestASurveyLosesNeitherItsTimeNorOthersTheirPlacesAtTheFence`.
+**Later.** A survey's time no longer starts afresh, because of [R63](r63-time-gained-at-the-fence.md). The same load still had none of 374 refused, so the places were the main cause.
+
+**Tests.** `gateway.TestASurveyHasNoPlaceWhileItIsAtTheFence`.

@@ -33,8 +33,6 @@ type diagRequest struct {
 type diagReply struct {
 	unix.NlMsghdr
 	_, state, _, _ uint8
-	_              [56]byte // the socket's id, timer and unread input
-	unsent         uint32
 }
 
 // otherEndOf returns the id of the socket at the other end of c, or nil if that is on another machine.
@@ -79,14 +77,11 @@ func OpenLocalSockets() *LocalSockets {
 	return s
 }
 
-// look reports whether a socket's owner has closed it, and whether it holds data that has not arrived. Neither is so if it is not found.
-func (s *LocalSockets) look(id *socketID) (closed, unsent bool) {
+// isClosed reports whether a socket's owner has closed it. That is not so if it is not found.
+func (s *LocalSockets) isClosed(id *socketID) bool {
 	// In place of a connection that is gone, the kernel may describe a listener.
 	reply, found := s.describe(id)
-	if !found || reply.state == unix.BPF_TCP_LISTEN {
-		return false, false
-	}
-	return reply.state != unix.BPF_TCP_ESTABLISHED, reply.unsent > 0
+	return found && reply.state != unix.BPF_TCP_LISTEN && reply.state != unix.BPF_TCP_ESTABLISHED
 }
 
 // Blind returns why hang-ups that are stuck cannot be seen at a listener of this process, or nil. A kernel may give
@@ -108,10 +103,10 @@ func (s *LocalSockets) describe(id *socketID) (reply diagReply, found bool) {
 	request.NlMsghdr = unix.NlMsghdr{Len: uint32(size), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, err := unix.Write(s.fd, (*[size]byte)(unsafe.Pointer(&request))[:]); err != nil {
+	// The kernel answers within the write, so neither call waits. After an ordinary one, the lock's holder may have to queue for a processor.
+	if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(s.fd), uintptr(unsafe.Pointer(&request)), size); errno != 0 {
 		return reply, false
 	}
-	// The kernel has answered within the write.
-	_, err := unix.Read(s.fd, (*[unsafe.Sizeof(reply)]byte)(unsafe.Pointer(&reply))[:])
-	return reply, err == nil && reply.Type == unix.SOCK_DIAG_BY_FAMILY
+	_, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(s.fd), uintptr(unsafe.Pointer(&reply)), unsafe.Sizeof(reply))
+	return reply, errno == 0 && reply.Type == unix.SOCK_DIAG_BY_FAMILY
 }

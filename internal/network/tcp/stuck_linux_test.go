@@ -4,6 +4,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/brightgate/tutti/internal/network/tcp/tcptest"
 )
 
 func TestAHangUpIsSeenThoughItIsStuckBehindUnsentData(t *testing.T) {
@@ -38,5 +40,15 @@ func TestAHangUpIsSeenThoughItIsStuckBehindUnsentData(t *testing.T) {
 	}
 	if l.Close(); sockets.Blind(l.Addr()) == nil {
 		t.Error("a question that gets no answer is taken for a sign that the kernel gives them")
+	}
+}
+
+// TCP holds a FIN back until earlier packets have been acknowledged, though little or nothing is waiting to be read.
+func TestAHangUpIsSeenThoughNothingOfItHasArrived(t *testing.T) {
+	near, far := connected(t)
+	hungUp := OpenLocalSockets().HangUpProbe(near)
+	tcptest.Deafen(t, near)
+	if far.Close(); !hungUp() {
+		t.Error("the hang-up is overlooked")
 	}
 }

@@ -26,7 +26,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/network/auth"
-	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
@@ -77,7 +76,6 @@ type Gateway struct {
 	mirrors   *mirrors
 	places    places
 	fence     admission.Fence
-	sockets   *tcp.LocalSockets
 	sources   sources
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
@@ -115,11 +113,10 @@ func Start(cfg Config) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.sockets = tcp.OpenLocalSockets()
-	if err := g.sockets.Blind(g.listeners.callers[0].Addr()); err != nil {
+	g.front = resp.NewServer(resp.Config{Gateway: door{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections, Ledger: ledger, KeepsWatch: cfg.KeepsWatch})
+	if err := g.front.Sockets.Blind(g.listeners.callers[0].Addr()); err != nil {
 		cfg.Log.Warn("a hang-up that is stuck behind a long pipeline is seen late; allow the gateway AF_NETLINK sockets", "error", err)
 	}
-	g.front = resp.NewServer(resp.Config{Gateway: door{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections, Ledger: ledger, KeepsWatch: cfg.KeepsWatch})
 
 	ctx, cancel := context.WithCancel(context.Background())
 	g.stopBackground = cancel
@@ -178,7 +175,6 @@ type door struct{ *Gateway }
 
 // Open implements resp.Gateway.
 func (d door) Open(socket net.Conn, sender *kv.Sender, charged *fair.Account) resp.Upstream {
-	sender.HungUp = d.sockets.HangUpProbe(socket)
 	return d.newCaller(auth.Source(socket.RemoteAddr().String()), sender, d.accounts.anonymous, charged)
 }
 

@@ -127,7 +127,7 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c := &conn{server: s, socket: socket}
 	c.inbox = inbox{conn: c, input: make([]byte, 0, idleInput)}
 	c.delays.sent = &c.replies
-	c.sender.HungUp = tcp.HangUpProbe(socket)
+	c.sender.HungUp = s.Sockets.HangUpProbe(socket)
 	c.address = auth.Source(socket.RemoteAddr().String())
 	c.card.init(id, socket.RemoteAddr().String())
 	c.budget.resources = s.resources

@@ -24,6 +24,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/protocol/announce"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -94,6 +95,9 @@ type Config struct {
 // Server answers clients.
 type Server struct {
 	Config
+	// Sockets tells it of the hang-ups of clients on this machine.
+	Sockets *tcp.LocalSockets
+
 	insight
 	started       time.Time
 	clockID       string // the backend's incarnation, as clients see it
@@ -133,7 +137,7 @@ func NewServer(c Config) *Server {
 	c.MaxConnections = cmp.Or(c.MaxConnections, 20_000)
 	c.BufferBytes = cmp.Or(c.BufferBytes, 128<<20)
 	c.Patience = cmp.Or(c.Patience, 15*time.Second)
-	s := &Server{Config: c, started: time.Now(), places: newPlaces(c.MaxConnections)}
+	s := &Server{Config: c, Sockets: tcp.OpenLocalSockets(), started: time.Now(), places: newPlaces(c.MaxConnections)}
 	s.life, s.endLife = context.WithCancel(context.Background())
 	if c.Backend != nil {
 		s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))

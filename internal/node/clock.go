@@ -49,7 +49,7 @@ func (c *clock) Awake() (mono.Time, time.Duration) {
 	slept := c.sleptBy(slewed, time.Duration(now.UnixNano()-c.start.UnixNano()))
 	awake := c.awakeBy(slewed, func() time.Duration { return time.Since(c.start) })
 	// The clock starts at an hour, so that zero is long ago.
-	return mono.Time(time.Hour + awake + slept), awake
+	return mono.Time(time.Hour + awake + slept), c.startRaw + awake
 }
 
 // awakeBy returns the time awake, given a reading of Go's clock and the means to take another.

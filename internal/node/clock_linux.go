@@ -2,10 +2,14 @@ package node
 
 import (
 	"math"
+	"os"
 	"time"
 	"unsafe"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
 
 // timeSuspended returns how long the machine has been suspended since it booted.
@@ -32,4 +36,16 @@ func oscillator() time.Duration {
 		panic("node: cannot read CLOCK_MONOTONIC_RAW: " + errno.Error())
 	}
 	return time.Duration(raw.Nano())
+}
+
+// oscillatorName is the same for all processes whose readings of the oscillator can be compared. It is zero in a sandbox
+// that hides the boot id.
+func oscillatorName() elapsed.Oscillator {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if len(boot) == 0 {
+		return 0
+	}
+	// A time namespace shifts the readings. A kernel without those has no such file.
+	shift, _ := os.ReadFile("/proc/self/timens_offsets")
+	return elapsed.Oscillator(xxh3.Hash(append(boot, shift...)))
 }

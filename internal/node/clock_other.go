@@ -2,7 +2,11 @@
 
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+)
 
 var processStart = time.Now()
 
@@ -15,3 +19,6 @@ func timeSuspended() time.Duration {
 
 // oscillator should be a clock that no time daemon slews. Go's is the nearest that is portable.
 func oscillator() time.Duration { return time.Since(processStart) }
+
+// oscillatorName is unknown, since that clock starts again in each process.
+func oscillatorName() elapsed.Oscillator { return 0 }

@@ -145,7 +145,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.sorters.New = func() any { return core.NewSorter(n.core) }
 	n.core, err = core.New(core.Config{
-		Self: cfg.Self, Boot: n.incarnation, Clock: n.clock, Lanes: outlets, Net: (*control)(n),
+		Self: cfg.Self, Boot: n.incarnation, Clock: n.clock, Oscillator: oscillatorName(), Lanes: outlets, Net: (*control)(n),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit,
 		BacklogBytes: cfg.Store.BacklogBytes(), DiskLags: cfg.Store.Lags, GossipMode: gossipMode, Token: cfg.Token, Arriving: cfg.Arriving, Hub: n.hub,
 		Gate: cfg.Gate, Beacon: (*signs)(n), RoundTrip: func(took time.Duration) { n.roundTrips.Observe(1, took) },

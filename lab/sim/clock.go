@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
@@ -31,6 +32,9 @@ type clock struct {
 	steadyDrift time.Duration
 	// The oscillator stands still while the steady clock goes from stopsAt to resumesAt, and has for stoodBefore until then.
 	stopsAt, resumesAt, stoodBefore time.Duration
+	// reboots counts the machine's. Its oscillator is ahead by shift.
+	reboots uint64
+	shift   time.Duration
 	// interrupt, if set, happens once, between the next reading of the clock and its use.
 	interrupt func()
 }
@@ -68,7 +72,14 @@ func (n *node) suspend(d time.Duration) {
 }
 
 // oscillator trails the steady clock by anything up to the most that it may.
-func (c *clock) oscillator() time.Duration { return (c.steady() - c.stood()).Truncate(mono.Trail) }
+func (c *clock) oscillator() time.Duration {
+	return (c.steady() - c.stood() + c.shift).Truncate(mono.Trail)
+}
+
+func (c *clock) name() elapsed.Oscillator { return elapsed.Oscillator(1 + c.reboots) }
+
+// reboot leaves an oscillator that is far ahead, as when a disk moves to a machine that has run for longer.
+func (c *clock) reboot() { c.reboots, c.shift = c.reboots+1, c.shift+time.Hour }
 
 // Awake implements core.Clock.
 func (c *clock) Awake() (mono.Time, time.Duration) {

@@ -39,6 +39,7 @@ func setClocks(step time.Duration, nodes ...*node) {
 func reboot(nodes ...*node) {
 	for _, n := range nodes {
 		n.crash()
+		n.clock.reboot()
 	}
 	for _, n := range nodes {
 		n.boot()

@@ -92,6 +92,7 @@ func TestRebootsOneAfterAnotherMakeAHoldNoLater(t *testing.T) {
 			s.requireLate(s.timeHold(time.Minute, func() {
 				for _, n := range followers {
 					n.crash()
+					n.clock.reboot()
 					s.pass(5 * time.Second)
 					n.boot()
 					s.pass(5 * time.Second)
@@ -112,6 +113,7 @@ func TestANewLeaderThatHasRebootedTakesAnothersReading(t *testing.T) {
 			leader, heir := cast[0], cast[1]
 			s.pass(s.lease)
 			heir.crash()
+			heir.clock.reboot()
 			s.pass(5 * time.Second)
 			unsealed := s.drop(all(messages, from(leader)))
 			silenced := s.drop(all(kind(ensemble.Poll), not(from(heir))))

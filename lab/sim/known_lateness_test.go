@@ -9,7 +9,7 @@ import (
 )
 
 // The node is down for no time at all, so the hold may be only about a second late.
-func TestKnownL55ARestartLosesTheTimeForWhichTheDiskWasStalled(t *testing.T) {
+func TestKnownL55ARebootLosesTheTimeForWhichTheDiskWasStalled(t *testing.T) {
 	t.Parallel()
 	var failure error
 	tell(t, calm(1, 1), func(s *story) {

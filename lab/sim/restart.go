@@ -64,6 +64,7 @@ func (n *node) noteProof(id quorum.EnsembleID) {
 // loseMemory reboots the machine of a node that has stopped.
 func (n *node) loseMemory() {
 	n.token = nil
+	n.clock.reboot()
 	n.forgetProofs()
 }
 

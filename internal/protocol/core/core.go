@@ -41,7 +41,7 @@ var ErrNoCluster = errors.New("this node is not part of a cluster yet")
 type Clock interface {
 	Now() mono.Time
 	// Awake is Now, and also the machine's oscillator alone. That leaves out any time suspended, which
-	// may have been measured by a clock that can be set.
+	// may have been measured by a clock that can be set. It goes on from one process to the next.
 	Awake() (now mono.Time, oscillator time.Duration)
 	// Read reads all of the machine's clocks, within a millisecond of each other.
 	Read() wallclock.Reading
@@ -53,6 +53,8 @@ type Config struct {
 	Boot  quorum.Boot
 	Clock Clock
 	Rand  *rand.Rand
+	// Oscillator names the one that Clock.Awake reads.
+	Oscillator elapsed.Oscillator
 	// Lanes has the outlet of each lane. Their number is stored and sent nowhere, so it may differ between starts.
 	Lanes []Outlet
 	// Net is for LeaseTraffic.
@@ -157,12 +159,12 @@ func New(cfg Config, image *Image) (*Core, error) {
 	cfg.Gate = cmp.Or(cfg.Gate, compat.FirstGate())
 	// The disk may hold formats that its metadata does not show. Going by the stamp would cut off nodes that still lack theirs.
 	cfg.Gate.UseIfStamped(max(image.inUse, state.Cluster.Version))
-	now, awake := cfg.Clock.Awake()
+	now, started := cfg.Clock.Now(), cfg.waypoint()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1)}
 	c.pulse = newPulse(c, state.Cluster.Lease)
 	c.Cuts = newCuts(c)
 	c.Syncs.core, c.reporter.core, c.witness.core, c.clocks.core = c, c, c, c
-	c.Odometer = odometer{core: c, Odometer: elapsed.Resume(image.mileage, awake)}
+	c.Odometer = odometer{core: c, Odometer: elapsed.Resume(image.mileage, started.Awake-started.Since(image.waypoint))}
 	c.hasher = kv.NewHasher(state.Cluster.Secret)
 	c.whole.Commons = &ensemble.Commons{
 		Repairs: ensemble.Throttle{PerSecond: repairBytesPerSecond},

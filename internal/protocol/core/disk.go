@@ -23,6 +23,7 @@ type Disk interface {
 //
 //	a  the version of this layout, and the cluster's secret, without which no key can be loaded
 //	d  the odometer
+//	D  the odometer and a waypoint, in place of d from the second cluster version on
 //	l  the lost nodes
 //	m  a record of the metadata
 //	r  the metadata's revision
@@ -51,6 +52,7 @@ const (
 
 	layoutTag   = 'a'
 	odometerTag = 'd'
+	waypointTag = 'D'
 	lostTag     = 'l'
 	recordTag   = 'm'
 	revisionTag = 'r'
@@ -90,8 +92,11 @@ func (r *recorder) layout(secret meta.Secret) int {
 	return r.save(ownPartition, codec.AppendBytes(codec.AppendUint(r.start(layoutTag), layoutVersion), secret[:]))
 }
 
-func (r *recorder) odometer(mileage elapsed.Mileage) int {
-	return r.save(ownPartition, codec.AppendInt(r.start(odometerTag), mileage))
+func (r *recorder) odometer(mileage elapsed.Mileage, at elapsed.Waypoint) int {
+	if at.Oscillator == 0 {
+		return r.save(ownPartition, codec.AppendInt(r.start(odometerTag), mileage))
+	}
+	return r.save(ownPartition, at.Append(codec.AppendInt(r.start(waypointTag), mileage)))
 }
 
 func (r *recorder) lost(lost quorum.List) int {

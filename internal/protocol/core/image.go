@@ -32,6 +32,7 @@ type Image struct {
 	revision          meta.Revision
 	lost              quorum.List
 	mileage           elapsed.Mileage
+	waypoint          elapsed.Waypoint
 	stamp             uint64
 	inUse             compat.Version
 	// partitions has a place for every peer once the image is versioned.
@@ -88,7 +89,9 @@ func (im *Image) loadOwn(tag byte, r *codec.Reader) {
 	case lostTag:
 		im.lost = quorum.ReadList(r, meta.MaxNodes)
 	case odometerTag:
-		im.mileage = elapsed.Mileage(r.Int())
+		im.mileage, im.waypoint = elapsed.Mileage(r.Int()), elapsed.Waypoint{}
+	case waypointTag:
+		im.mileage, im.waypoint = elapsed.Mileage(r.Int()), elapsed.ReadWaypoint(r)
 	case recordTag:
 		if im.records == nil {
 			im.records = map[string]meta.Record{}

@@ -8,7 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
 
-// odometerSaveGap is the most running time that a restart can take off the elapsed clocks of a node's peers.
+// odometerSaveGap is the most running time that a reboot can take off the elapsed clocks of a node's peers.
 const odometerSaveGap = time.Second
 
 // odometer keeps the node's elapsed.Odometer on disk. That is one record, however many peers the node has.
@@ -29,4 +29,9 @@ func (o *odometer) tick() {
 	if slices.ContainsFunc(c.hosted, func(h *hosted) bool { return h.Keys.HasDurations() }) {
 		c.home.open.saved++ // Every batch has the odometer.
 	}
+}
+
+func (cfg *Config) waypoint() elapsed.Waypoint {
+	_, awake := cfg.Clock.Awake()
+	return elapsed.Waypoint{Oscillator: cfg.Oscillator, Awake: awake, System: int64(cfg.Clock.Read().System)}
 }

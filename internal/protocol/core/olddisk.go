@@ -98,7 +98,7 @@ func (old *OldImage) Converted(disk Disk, permit func(*meta.State) error) (func(
 		}
 	}}
 	return func(from snapshot.Cursor, bytes int) snapshot.Cursor {
-		r.odometer(im.mileage)
+		r.odometer(im.mileage, im.waypoint)
 		r.stamp(im.stamp)
 		return all.saveSlice(from, bytes)
 	}, nil

@@ -1,5 +1,10 @@
 package core
 
+import (
+	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+)
+
 // Syncs makes one batch for the disk out of those of all the lanes. One goroutine drives it, while the Core and
 // its lanes go on. For each batch it calls, in this order:
 //
@@ -21,7 +26,11 @@ type Syncs struct {
 func (s *Syncs) Stamp(disk Disk) {
 	c, at := s.core, s.core.instant()
 	s.records.disk = disk
-	s.records.odometer(at.Mileage)
+	var waypoint elapsed.Waypoint
+	if c.cfg.Gate.InUse() >= compat.Second {
+		waypoint = c.cfg.waypoint()
+	}
+	s.records.odometer(at.Mileage, waypoint)
 	s.records.inUse(c.cfg.Gate.InUse())
 	s.stamp++
 	s.records.stamp(s.stamp)

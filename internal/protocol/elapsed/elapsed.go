@@ -32,7 +32,7 @@ const Grain = Time(mono.Trail/time.Microsecond) + 2
 // Mileage is a reading of a node's Odometer, in microseconds.
 type Mileage int64
 
-// Odometer counts the time for which a node has run, in all its boots. It is slowed by as much as an
+// Odometer counts the time that a node is sure has passed, in all its boots. It is slowed by as much as an
 // oscillator may be fast.
 type Odometer struct {
 	saved   Mileage
@@ -40,7 +40,7 @@ type Odometer struct {
 }
 
 // Resume returns the odometer of a node that has just started. The saved mileage must be from the same
-// batch of its disk as its Clocks, or a later one. Awake is as for At.
+// batch of its disk as its Clocks, or a later one. Awake is what the oscillator showed when that was read, or any later reading.
 func Resume(saved Mileage, awake time.Duration) Odometer { return Odometer{saved, awake} }
 
 // At returns the mileage, given a reading of the machine's oscillator.

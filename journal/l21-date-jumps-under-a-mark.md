@@ -10,6 +10,6 @@ Instead the horizon stays before the date of every marked key (`Basis.EndsUpTo`)
 
 A review suspected both, and the simulator showed them.
 
-**A stuck mark kept every later date of its ensemble from ending,** so reads of those keys failed for as long as the outage elsewhere lasted. But a request can take effect only within the duration of its vote, and within its ticket. The leader now notes that time, and lets the horizon pass afterwards (`kv/dates.go`). Without a jump, other keys wait for at most 50 ms. A new leader does not know the votes, and waits 11 s. `TestAStuckMarkWithADateKeepsNoOtherDateFromEnding` shows it.
+**A stuck mark kept every later date of its ensemble from ending,** so reads of those keys failed for as long as the outage elsewhere lasted. But a request can take effect only within the duration of its vote, and within its ticket. The mark now [stores that time](s79-new-leader-holds-dates.md), and the horizon passes afterwards (`kv/dates.go`). `TestAStuckMarkWithADateKeepsNoOtherDateFromEnding` shows it.
 
 **A script's draft did not notice that a key was held back.** One that is applied reads its keys again, and so waited. But a run on a frozen copy is not checked, and showed the key after its date. The draft is now blocked too. The first test above tries both.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // withStuckRequest runs a script while a request has marks in ensemble 0, and its home is down. The function that
@@ -68,16 +67,13 @@ func endDateUnderHeir(t *testing.T, passed bool) (failure error) {
 	return failure
 }
 
-func TestANewLeaderHoldsNoDateBackForAMarkThatTheHorizonHasPassed(t *testing.T) {
+func TestANewLeaderHoldsNoDateBackForAStuckMark(t *testing.T) {
 	t.Parallel()
-	if err := endDateUnderHeir(t, true); err != nil {
-		t.Error(err)
+	for _, passed := range []bool{false, true} {
+		if err := endDateUnderHeir(t, passed); err != nil {
+			t.Error(err)
+		}
 	}
-}
-
-func TestKnownS79ANewLeaderHoldsDatesBackForAStuckMarkAheadOfTheHorizon(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "S79", endDateUnderHeir(t, false))
 }
 
 func TestAStuckMarkStopsOnlyTheScansAndFrozenCopiesThatDependOnIt(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 type marks struct {
 	lead  *leadership
 	queue kv.Queue
-	dates kv.MarkedDates
 	waitingRoom
 
 	parts, commits unsettled
@@ -44,7 +43,6 @@ func inheritMarks(l *leadership) *marks {
 	}
 	m := newMarks(l)
 	m.searching, m.inherited = true, l.peer.Mark.Seq
-	m.dates.Inherit(&l.peer.Keys, l.peer.times(l.peer.env.Instant))
 	return m
 }
 
@@ -59,13 +57,6 @@ func (m *marks) queueOrNil() *kv.Queue {
 	return &m.queue
 }
 
-func (m *marks) datesReleased() kv.Wall {
-	if m == nil {
-		return 0
-	}
-	return m.dates.Released
-}
-
 func (l *leadership) needMarks() *marks {
 	if l.marks == nil {
 		l.marks = newMarks(l)
@@ -75,10 +66,9 @@ func (l *leadership) needMarks() *marks {
 
 // noteMarks follows a request's write, if the keys have Marked entries before it or after.
 func (l *leadership) noteMarks(changes []kv.Entry) {
-	m, now := l.needMarks(), l.peer.times(l.peer.env.Instant)
+	m := l.needMarks()
 	for i := range changes {
 		m.queue.NoteChange(&changes[i], l.peer.Mark.Seq)
-		m.dates.Note(&changes[i], &l.peer.Keys, now)
 		if change := &changes[i]; change.IsUnsettled() {
 			list := m.listOf(change)
 			list.entries = append(list.entries, unsettledEntry{name: change.Key, seq: change.Version})
@@ -119,7 +109,6 @@ func (m *marks) tick() mono.Time {
 		if len(m.overdue) > 0 {
 			p.env.Notify(p.id, Overdue)
 		}
-		m.dates.Review(&p.Keys, p.times(p.env.Instant))
 		m.queue.SyncTime = p.env.SyncTime(p.env.Self)
 		m.queue.Review(now, patienceWithMarks(p.env), l.committed, &p.Keys, m.parts.stuck(p))
 	}
@@ -138,7 +127,6 @@ func (m *marks) tick() mono.Time {
 func (m *marks) search() {
 	found := map[*unsettled][]unsettledEntry{}
 	m.cursor = m.lead.peer.Keys.Scan(m.cursor, searchedPerTick, func(e kv.Entry) {
-		m.dates.Meet(e, m.lead.expiry.horizon)
 		if e.IsUnsettled() && e.Version <= m.inherited {
 			found[m.listOf(&e)] = append(found[m.listOf(&e)], unsettledEntry{name: e.Key, seq: e.Version})
 		}
@@ -146,9 +134,7 @@ func (m *marks) search() {
 	for _, list := range []*unsettled{&m.parts, &m.commits} {
 		list.entries, list.gone = append(found[list], list.entries...), 0
 	}
-	if m.searching = m.cursor != 0; !m.searching {
-		m.dates.MetAll()
-	}
+	m.searching = m.cursor != 0
 }
 
 // TakeOverdue returns the committed parts and commits that their coordinators seem to have abandoned.

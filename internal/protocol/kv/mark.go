@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
 
 // A mark stands in for a key that undecided requests depend on. It has no timer, so the key does not end meanwhile.
@@ -19,12 +20,17 @@ type mark struct {
 	// writer is the id of the part that will replace base with intent.
 	writer []byte
 	intent Entry
+	// decidedBy is when none of its requests can still take effect. It is zero unless the key has a date. Release 0.3 ignores it.
+	decidedBy elapsed.Time
 }
 
 func readMark(e Entry) (m mark) {
 	r := e.fields()
 	m.base, m.guards, m.writer, m.intent = ReadEntry(&r), int(r.Uint()), r.Bytes(), ReadEntry(&r)
 	m.base.Key, m.intent.Key = e.Key, e.Key
+	if r.More() {
+		m.decidedBy = elapsed.Time(r.Int())
+	}
 	return m
 }
 
@@ -36,6 +42,9 @@ func (m mark) entry(version Seq) Entry {
 	m.base.Key, m.intent.Key = nil, nil
 	value := append(make([]byte, 0, 48+len(m.base.Value)+len(m.writer)+len(m.intent.Value)), byte(f))
 	value = m.intent.Append(codec.AppendBytes(codec.AppendUint(m.base.Append(value), m.guards), m.writer))
+	if m.decidedBy != 0 {
+		value = codec.AppendInt(value, m.decidedBy)
+	}
 	return Entry{Key: key, Value: value, Version: version, Kind: Marked}
 }
 
@@ -135,7 +144,7 @@ func (ps Parts) join(m *mark, key []byte) {
 	m.base, _ = ps.load(key)
 	if m.base.Key = key; m.base.isMark() {
 		others := readMark(m.base)
-		if m.base, m.guards = others.base, others.guards; others.isWritten() || m.isWritten() {
+		if m.base, m.guards, m.decidedBy = others.base, others.guards, others.decidedBy; others.isWritten() || m.isWritten() {
 			ps.block(key, shuns)
 		}
 	}
@@ -149,6 +158,7 @@ func (ps Parts) join(m *mark, key []byte) {
 	if !m.isWritten() {
 		m.guards++
 	}
+	m.holdDate(ps.basis.Now)
 }
 
 // CheckKey refuses if a part exists, and the key is not one of its own.

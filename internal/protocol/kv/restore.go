@@ -17,6 +17,7 @@ func (s Snapshot) Portable(e Entry) (_ Entry, live bool) {
 				*inner = Entry{Key: e.Key}
 			}
 		}
+		m.decidedBy = 0
 		return m.entry(e.Version), true
 	case e.Deletes() || !s.Present(e):
 		return e, false

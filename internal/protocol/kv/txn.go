@@ -38,8 +38,6 @@ type Basis struct {
 	// Horizon is the one in Keys, and CommittedHorizon the last that is committed.
 	Horizon, CommittedHorizon *Horizon
 	Standstill                *Standstill
-	// DatesReleased is the date up to which marked keys no longer hold the horizon back.
-	DatesReleased Wall
 	// Queue is nil unless the keys have lately had marks.
 	Queue *Queue
 	// Audience is nil unless somebody listens.

@@ -27,7 +27,7 @@ type undecided struct {
 	// reserved is the room for the confirms of marked keys.
 	reserved int
 	// dates has, in order, when each mark is due by the time of day. Copies of a table share it, so it is never changed in place.
-	dates []Wall
+	dates []markedDate
 }
 
 // count adds an entry, or takes it off.
@@ -44,10 +44,11 @@ func (u *undecided) count(sign int, e Entry) {
 	if due.Elapsed != NoExpiry.Elapsed {
 		u.durations += int32(sign)
 	}
-	switch at, _ := slices.BinarySearch(u.dates, due.Wall); {
+	marked := markedDate{due.Wall, m.decidedBy}
+	switch at, _ := slices.BinarySearchFunc(u.dates, marked, markedDate.compare); {
 	case due.Wall == NoExpiry.Wall:
 	case sign > 0:
-		u.dates = slices.Concat(u.dates[:at], []Wall{due.Wall}, u.dates[at:])
+		u.dates = slices.Concat(u.dates[:at], []markedDate{marked}, u.dates[at:])
 	default:
 		u.dates = slices.Concat(u.dates[:at], u.dates[at+1:])
 	}

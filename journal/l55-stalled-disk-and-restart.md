@@ -1,18 +1,35 @@
-# L55 again: a restart loses the time for which the disk was stalled
+# L55: holds ended late after an outage
 
-The simulator found this, with `go test ./lab/sim -run TraceMarket -seed 473`, which is outside the fixed slice. It is open.
+An audit saw holds 2.0 to 2.3 s past their time, after most of an ensemble's peers had been down for 3 s. The simulator found a second way, with `go test ./lab/sim -run TraceMarket -seed 473`. There an ensemble's only peer last synced at 2.84 s, and then its disk stalled. It was stopped at 5.04 s and started at 5.31 s, and its timers lost 2.42 s.
 
-An ensemble's only peer last synced at 2.84 s, and then its disk stalled. It went on leading until it was stopped at 5.04 s, and started again at 5.31 s. Its odometer resumed from the last sync, so its timers lost 2.42 s. The guarantees allow the time for which it was down, the election, and about a second. They do not allow for a stalled disk, although [the check's own entry](l74-late-holds-passed.md) says so. The check is right, and stays as it is.
+Both had one cause: a node's odometer went on from its last sync. That is fixed where only processes restart. It is open where machines reboot, and the last section shows that it must be.
 
-The loss grows with the stall. No hold ends early.
+## The fix
 
-| Option | Why it is no fix |
+The machine's oscillator outlives the process. So each batch now saves a *waypoint* with the odometer: the oscillator's name, its reading, and that of the system clock. The name is a hash of the kernel's boot id and the offsets of the time namespace. A node that starts under the same name adds the time since the waypoint. That is no more than has really passed since the batch, whichever batch it is, so it is safe for an old disk too.
+
+| Option | Verdict |
 |---|---|
-| Save the odometer more often. | The disk takes nothing. |
+| Save the odometer more often. | A stalled disk takes nothing. |
 | Stop leading once the disk has stalled for a second. | The check would pass, since the gap in service would be longer. The hold would end just as late. |
-| Ask the system clock after the restart. | A wrong one would end holds early. That is also why an outage is not counted. |
-| Go on from the oscillator, if the machine has not rebooted. | It would help where only the process restarts, but not after a reboot. It was not tried. |
+| Ask the system clock. | A wrong one would end holds early. |
+| Go on from the oscillator if the boot id is the same. | Virtual machines that were cloned while they ran share a boot id, but not an uptime. One disk that moved to an older clone would end holds early, since the highest reading for a mark wins. |
+| Prove the machine by the runtime directory. | That is off by default. |
+| **The oscillator, but no more than the system clock has moved** | Chosen. A hold would end early only if a disk moved to an older clone whose system clock was ahead too. A clock that is set back between the last sync and the start costs that much, and at most what every restart used to. |
+| After a reboot, add the machine's uptime. | The disk may have come from another machine. Containers share a machine id with their image, so that cannot tell. |
 
-The disk is the same after a long stall as after a crash at the stall's start, so a node that has rebooted cannot tell the two apart.
+The record is new, so it is written only from cluster version 2 on. It adds about 25 bytes and two readings of the clocks to each sync.
 
-`TestKnownL55ARestartLosesTheTimeForWhichTheDiskWasStalled` shows it: after a stall of 5 s and an immediate restart, a hold is there 3 s after its time. Without the stall it is gone.
+Five real nodes were killed for 3 s under a hold of 12 s. It ended 3.84 s late with 0.3.0, and under 7 ms late now. Seed 473 passes, with its check unchanged. The scripts are in `lab/sim/waypoint_test.go`, and the planted bugs are `restart-stops-the-odometer`, `odometer-trusts-another-boot` and `odometer-trusts-a-clone`. A simulated reboot now puts the oscillator an hour ahead, so that every seed notices if it is trusted.
+
+## What no design can fix
+
+A hold must never end early, whatever the system clocks do. So if two runs look the same to every node, and the hold still has time left in one, it must stay in both.
+
+**A power cut.** In one run, every machine is off for an hour. In the other, they reboot at once, and their system clocks come up an hour ahead. Disks, oscillators and clocks are the same in both. The hold is alive in the second, so it is an hour late in the first. `TestKnownL55AHoldEndsLateAfterAnOutage` shows that. A suspend is the same, since the machine measures it by a clock that can be set.
+
+**A stall before a reboot.** The disk is the same after a long stall as after a crash at the stall's start. `TestKnownL55ARebootLosesTheTimeForWhichTheDiskWasStalled` shows that.
+
+**A change of leader.** In one run, the write of a hold takes 10 ms to reach the followers, and the leader then dies. In the other, the leader is suspended for 10 ms just before it stamps the hold, and the write takes no time. The followers get the same bytes at the same times. So the delay of the leader's last message is always lost.
+
+One case is not covered by this: all of an ensemble's peers reboot while other nodes run on. Those could say how long ago they last heard a peer's mileage. But the peer's oscillator may have stood still between that heartbeat and its last write, so the answer is safe only if it saved nothing afterwards. In a sale it always has, so this was not built.

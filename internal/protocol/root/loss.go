@@ -82,7 +82,7 @@ func giveUp(ids []quorum.EnsembleID, inDoubt map[quorum.EnsembleID]bool, now uin
 				records = append(records, refound(lost[i], list, generation))
 			}
 		}
-		if len(records) == 0 || s.Cluster.Required >= compat.Second {
+		if rootWasLost := inDoubt != nil; len(records) == 0 && !rootWasLost || s.Cluster.Required >= compat.Second {
 			return records, nil
 		}
 		c, err := shutOutFirstVersion(s, founders)

@@ -233,6 +233,9 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R61](r61-short-timers-on-slow-disks.md) | a basket that set a short timer never committed on slow disks |
 | [R62](r62-replacement-that-pauses.md) | a replacement that paused while it was filled stayed almost empty |
 | [R63](r63-time-gained-at-the-fence.md) | a lone command can take over 1.5 s at a gateway (open) |
+| [R65](r65-a-new-root-and-the-upgrade.md) | a recovery said that it finalized the upgrade, and did not |
+| [R66](r66-an-interrupted-dev.md) | `tutti dev` gave no way on after an interrupted first start |
+| [L6](l06-callers-on-loopback.md) | commands and Go clients on loopback followed any cluster |
 | [L6](l06-callers-without-a-name.md) | a caller that gives no name follows whichever cluster answers (open) |
 | [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |
 | [L4](l4-holds-end-in-parts.md) | a hold across slots ends slot by slot (open) |

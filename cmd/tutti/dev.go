@@ -65,10 +65,13 @@ func runDev(cmd *cobra.Command, cfg devcluster.Config, gatewayAddr string) error
 	hint := time.AfterFunc(20*time.Second, func() {
 		fmt.Fprintf(cmd.ErrOrStderr(), "not every ensemble is serving yet; `tutti status` says why, and the logs are in %s\n", cfg.Dir)
 	})
+	unfinished := devcluster.Unfinished(cfg.Dir)
 	c, err := devcluster.Start(ctx, cfg)
 	hint.Stop()
 	if ctx.Err() != nil && err != nil {
 		return fmt.Errorf("interrupted before the cluster was ready: %w", err)
+	} else if err != nil && unfinished {
+		return fmt.Errorf("%w\nthe first start in %s ended before it was ready: delete that directory, and start again", err, cfg.Dir)
 	} else if err != nil {
 		return err
 	}

@@ -95,3 +95,16 @@ func TestDevOutlivesANodeAndResumes(t *testing.T) {
 	runDev(t, dir, ports.First)
 	devtest.Must(t, client.Audit(devtest.Context(t)).Err())
 }
+
+func TestDevSaysWhatToDoAfterAnInterruptedFirstStart(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	dev, _ := runDev(t, dir, 0)
+	devtest.Must(t, dev.Process.Signal(syscall.SIGINT))
+	devtest.Must(t, dev.Wait())
+	devtest.Must(t, os.Remove(filepath.Join(dir, "layout.json"))) // which is written last
+	out, err := exec.CommandContext(devtest.Context(t), dev.Path, dev.Args[1:]...).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "delete that directory") {
+		t.Errorf("it ends with %v:\n%s", err, out)
+	}
+}

@@ -25,6 +25,13 @@ type nodeSpec struct {
 	Seeds []string `json:"seeds,omitempty"`
 }
 
+// Unfinished reports whether nodes have started in dir, but no cluster has become ready there.
+func Unfinished(dir string) bool {
+	_, errNode := os.Stat(filepath.Join(dir, "n0"))
+	_, errLayout := os.Stat(filepath.Join(dir, layoutFile))
+	return errNode == nil && errors.Is(errLayout, fs.ErrNotExist)
+}
+
 func (c *Cluster) save() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

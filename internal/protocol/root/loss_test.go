@@ -49,15 +49,17 @@ func TestNoNodeOfTheFirstVersionTakesPartAfterALoss(t *testing.T) {
 }
 
 func TestANewRootFinalizesTheUpgradeThoughNoKeysWereLost(t *testing.T) {
-	d, survivors := &draft{State: new(meta.State)}, quorum.List{2}
-	d.put(&meta.Cluster{ID: 1, Ensembles: 1, Peers: 1, Version: compat.First, Required: compat.First})
-	for id, ensemble := range map[quorum.NodeID]quorum.EnsembleID{1: quorum.Root, 2: 0} {
-		d.put(&meta.Node{ID: id, Name: name(int(id)), Versions: compat.Standing{Range: compat.Range{Oldest: compat.First, Newest: compat.Second}}},
-			&meta.Ensemble{ID: ensemble, View: quorum.View{Version: 2, Old: quorum.List{id}}, Preferred: id})
-	}
-	d.State, _ = new(meta.State).Merge(Refounding{Members: survivors}.Begin(d.State, quorum.List{1}, 9))
-	records, err := Census{Era: d.Era(), Survivors: survivors}.AcceptLoss(nil, 10)(d.State)
-	if d.put(records...); err != nil || d.AwaitsCensus() || d.Cluster.Required != compat.Second {
+	const era = quorum.Era(9)
+	at, survivors := meta.FirstRevision(era), quorum.List{1}
+	s, _ := new(meta.State).Merge(meta.Delta{To: at, Records: []meta.Record{
+		&meta.Cluster{Revision: at, ID: 1, Ensembles: 1, Peers: 1, Version: compat.First, Required: compat.First},
+		&meta.Node{Revision: at, ID: 1, Versions: compat.Standing{Range: compat.Range{Oldest: compat.First, Newest: compat.Second}}},
+		&meta.Ensemble{Revision: at, ID: quorum.Root, View: quorum.View{Version: era.FirstVersion(), Old: survivors}, Preferred: 1},
+		&meta.Ensemble{Revision: at, View: quorum.View{Version: 2, Old: survivors}, Preferred: 1},
+	}})
+	records, err := Census{Era: era, Survivors: survivors}.AcceptLoss(nil, 10)(s)
+	d := &draft{State: s}
+	if d.put(records...); err != nil || !s.AwaitsCensus() || d.AwaitsCensus() || d.Cluster.Required != compat.Second {
 		t.Errorf("the cluster requires version %d: %v", d.Cluster.Required, err)
 	}
 }

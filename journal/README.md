@@ -159,6 +159,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W85](w85-backup-of-closed-slots.md) | a backup of closed slots passed for a complete one |
 | [W86](w86-resolve-hides-timers.md) | `tutti resolve` showed a confirm as no change |
 | [W87](w87-write-behind-reads.md) | a write behind reads survived a long pause |
+| [W91](w91-hang-ups-in-the-kernel.md) | a write applied after its client had hung up, since the kernel still held the FIN |
 | [S7, L29 and L35](s07-l29-l35-left-open.md) | why the first election and short lists stay as they are (open) |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
 | [S26](s26-others-replies.md) | one user's saved replies were held against the others (partly open) |
@@ -201,7 +202,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S76](s76-healing-put-off.md) | each change of the root's leader put healing off |
 | [S77](s77-stuck-leaders-in-overload.md) | a leader that could not commit stayed throughout an overload |
 | [S78](s78-surveys-at-the-fence.md) | a bulk load had `SCAN` and `DBSIZE` refused |
-| [S79](s79-new-leader-holds-dates.md) | a new leader held dates back for a stuck mark (partly open) |
+| [S79](s79-new-leader-holds-dates.md) | a new leader held dates back for a stuck mark |
 | [S81](s81-abandoned-waits.md) | a wait whose caller had gone read its key without a pause |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
@@ -232,7 +233,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R60](r60-writes-after-a-pause.md) | fresh writes were refused after a pause |
 | [R61](r61-short-timers-on-slow-disks.md) | a basket that set a short timer never committed on slow disks |
 | [R62](r62-replacement-that-pauses.md) | a replacement that paused while it was filled stayed almost empty |
-| [R63](r63-time-gained-at-the-fence.md) | a lone command can take over 1.5 s at a gateway (open) |
+| [R63](r63-time-gained-at-the-fence.md) | a lone command could take over 1.5 s at a gateway |
 | [R65](r65-a-new-root-and-the-upgrade.md) | a recovery said that it finalized the upgrade, and did not |
 | [R66](r66-an-interrupted-dev.md) | `tutti dev` gave no way on after an interrupted first start |
 | [L6](l06-callers-on-loopback.md) | commands and Go clients on loopback followed any cluster |
@@ -253,7 +254,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L32](l32-a-frozen-leader-and-a-cut.md) | a frozen leader held up a follower (partly open) |
 | [L37](l37-memory-beyond-the-limit.md) | a node could outgrow its memory limit (partly open) |
 | [L50 to L69](l50-narrowed-promises.md) | promises that had got narrower |
-| [L55](l55-stalled-disk-and-restart.md) | a restart loses the time for which the disk was stalled (open) |
+| [L55](l55-stalled-disk-and-restart.md) | holds ended late after an outage (open after a reboot, with a proof) |
 | [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |
 | [L74, L75 and L80](l74-late-holds-passed.md) | the checks let holds end late, and excused too much after a disaster |
 | [L76](l76-commit-by-the-view-before.md) | the simulator accepted a commit by the view before |

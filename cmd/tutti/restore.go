@@ -27,8 +27,9 @@ is in this machine's.
 
 The cluster has a new name, and is closed to clients until "tutti open", since later sales are missing.
 
-Keys keep their values and expiries. They get new versions, which start from the time of day
-and so are above all that the old cluster used, even after the backup.`,
+Keys keep their values and dates, and a duration gets the time that it had left. They get new versions,
+which start from the time of day. If most nodes' clocks are right, those are above all that the old
+cluster used, even after the backup.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operate.Operator, args []string) error {
 		o.Client.AcceptName = nil // It uses no cluster but one that it has founded, perhaps in an interrupted run.

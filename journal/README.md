@@ -56,6 +56,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [admission](admission.md) | one way through a gateway: the fence, order and doubt, and what they cost; it replaces the orphans |
 | [fence-that-waits](fence-that-waits.md) | a gateway's commands wait for earlier writes, where they used to refuse them |
 | [fence-that-refuses-nothing](fence-that-refuses-nothing.md) | the wait for unsent writes gets a bound, in place of guesses about which are stuck |
+| [fence-without-patience](fence-without-patience.md) | no length of time lets a command pass a write |
 | [backups-and-late-holds](backups-and-late-holds.md) | when a backup reads a timer, and how the simulator times that |
 | [one-order-of-waiting](one-order-of-waiting.md) | one queue for marked keys, in place of turns, lulls and limits of time |
 | [steering](steering.md) | nodes forward their stock clients' commands around a change of leader |

@@ -15,3 +15,5 @@ We first turned ioredis's resending off instead. The audit's program, which reli
 ## Clients that decode replies differently
 
 A later independent test gave the two baskets clients with other options. With redis-py's `decode_responses`, a repeated confirm denied its own sale, since text never equals bytes. With ioredis's `stringNumbers`, every refusal passed for a success, since the text "0" counts as true. Both now convert what they are given. The other examples make their own clients. `clients.TestABasketIsRightHoweverItsClientDecodesReplies` failed for both before.
+
+A third test found the same with ioredis's `keyPrefix`, which reaches only the keys of commands that the library knows. The basket wrote with `CAS.DO` and read with `GET`, so it read another key. It now uses only Tutti's own commands, and that test gives it a prefix too.

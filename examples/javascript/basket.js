@@ -99,9 +99,11 @@ export class Basket {
 
   /** @param {string[]} states */
   async #isIn(states) {
-    const value = await this.tutti.get(this.keys.at(-1)).catch((cause) => {
+    // A client's keyPrefix would apply to GET, but not to the CAS.DO that wrote the key.
+    const reply = await this.tutti.call("CAS.GET", this.keys.at(-1)).catch((cause) => {
       throw new OutcomeUnknown("an earlier call may have made this step, so repeat it", { cause });
     });
+    const [[value]] = /** @type {string[][]} */ (reply);
     return states.some((state) => value === `${state}:${this.id}`);
   }
 }

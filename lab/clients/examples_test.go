@@ -406,7 +406,7 @@ for (const word of ["NOTAPPLIED", "NOPERM"]) {
   const b = new Basket(tutti, "javascript" + word, ["{javascript}" + word], "{floor}", 0);
   const said = [(await b.hold()) ?? "held", (await b.hold()) ?? "held"];
   const errors = ["TIMEOUT"];
-  tutti.call = (...command) => send(...command).then(() => Promise.reject(new ReplyError(errors.pop() ?? word)));
+  tutti.call = (...command) => send(...command).then((reply) => (command[0] === "CAS.DO" ? Promise.reject(new ReplyError(errors.pop() ?? word)) : reply));
   said.push(await b.confirm().catch((error) => error.constructor.name));
   errors.push("OOM");
   console.log(...said, (await b.confirm()) ?? "sold");
@@ -481,7 +481,7 @@ print(*("no" if step() else "yes" for step in (ann.hold, ann.hold, ann.confirm, 
 import { Basket } from "../../examples/javascript/basket.js";
 import { createRequire } from "node:module";
 const { Redis } = createRequire(process.cwd() + "/../../examples/javascript/")("ioredis");
-const tutti = new Redis(process.argv[1], { stringNumbers: true });
+const tutti = new Redis(process.argv[1], { stringNumbers: true, keyPrefix: "shop:" });
 const [ann, bob] = ["ann", "bob"].map((fan) => new Basket(tutti, "javascript" + fan, ["{javascript}1"], "{floor}", 0));
 const failures = [await ann.hold(), await ann.hold(), await ann.confirm(), await ann.confirm(), await bob.hold(), await bob.confirm()];
 console.log(...failures.map((failed) => (failed === null ? "yes" : "no")));

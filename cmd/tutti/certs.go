@@ -20,6 +20,7 @@ func certsCommand() *cobra.Command {
 		Use:   "certs",
 		Short: "Make the certificates and passwords of a cluster",
 		Long: `Make a certificate authority, a certificate for nodes, and a password for each role.
+To use an authority of your own, first put its ca.crt and ca.key in --dir.
 
 Running this again renews the nodes' certificate for the same hosts, or makes one for
 other --hosts. It keeps the authority, and neither changes nor adds a password.`,
@@ -34,7 +35,7 @@ other --hosts. It keeps the authority, and neither changes nor adds a password.`
 				}
 				return err
 			}
-			renewal := auth.HasAuthority(dir)
+			renewal := auth.InUse(dir)
 			if err := auth.Generate(dir, hosts, life); err != nil {
 				return err
 			}

@@ -18,7 +18,11 @@ import (
 	"time"
 )
 
-const authorityLife = 10 * 365 * 24 * time.Hour
+const (
+	authorityLife = 10 * 365 * 24 * time.Hour
+	// authorityName begins the name of each authority that Generate makes.
+	authorityName = "Tutti authority "
+)
 
 // Generate fills dir with a cluster's credentials: an authority, a password for each role, and a
 // node's certificate for the given hosts. Running it again renews that certificate or makes another
@@ -34,7 +38,7 @@ func Generate(dir string, hosts []string, life time.Duration) error {
 		return fmt.Errorf("keeping the credentials out of Git: %w", err)
 	}
 	// A password that is missing from a directory in use may be in the nodes' environment, which a file would override.
-	inUse := HasAuthority(dir)
+	inUse := InUse(dir)
 	authority, err := ensureAuthority(dir)
 	if err != nil {
 		return err
@@ -96,8 +100,15 @@ func checkWildcards(hosts []string) error {
 	return nil
 }
 
-// HasAuthority reports whether Generate would only renew the certificate in dir.
-func HasAuthority(dir string) bool { return exists(filepath.Join(dir, authorityFile)) }
+// InUse reports whether Generate would only renew the certificate in dir. An authority of the operator's own
+// is no sign of use, unless a node's certificate or a password is beside it.
+func InUse(dir string) bool {
+	path := filepath.Join(dir, authorityFile)
+	authorities, err := readFiles(path).certificates(path)
+	generated := func(c *x509.Certificate) bool { return strings.HasPrefix(c.Subject.CommonName, authorityName) }
+	signs := []string{filepath.Join(dir, nodeFile), filepath.Join(dir, managedFile), Read.passwordFile(dir), Write.passwordFile(dir), Admin.passwordFile(dir)}
+	return err == nil && (slices.ContainsFunc(authorities, generated) || slices.ContainsFunc(signs, exists))
+}
 
 func exists(path string) bool {
 	_, err := os.Stat(path)
@@ -157,7 +168,7 @@ func ensureAuthority(dir string) (tls.Certificate, error) {
 			}
 		}
 		template := &x509.Certificate{
-			Subject:  pkix.Name{CommonName: "Tutti authority " + rand.Text()[:8]},
+			Subject:  pkix.Name{CommonName: authorityName + rand.Text()[:8]},
 			KeyUsage: x509.KeyUsageCertSign,
 			IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
 		}

@@ -68,7 +68,7 @@ func TestARenewalWithoutTheAuthoritysCertificateOverwritesNothing(t *testing.T) 
 			t.Fatal(err)
 		}
 		err := Generate(dir, []string{"localhost"}, year)
-		if kept, _ := os.ReadFile(path); err == nil || string(kept) != "the only copy" || HasAuthority(dir) || exists(Admin.passwordFile(dir)) {
+		if kept, _ := os.ReadFile(path); err == nil || string(kept) != "the only copy" || InUse(dir) || exists(Admin.passwordFile(dir)) {
 			t.Errorf("beside %s, new credentials were made: %v", file, err)
 		}
 	}

@@ -145,11 +145,11 @@ func (c *certificates) ownTimeFor(chain []*x509.Certificate) time.Time {
 	if now := time.Now(); currentAt(c.own.Leaf, now) {
 		return now
 	}
-	starts := []time.Time{c.own.Leaf.NotBefore}
-	for _, cert := range chain {
-		starts = append(starts, cert.NotBefore)
-	}
-	return slices.MaxFunc(starts, time.Time.Compare)
+	return latestStart(append(slices.Clip(chain), c.own.Leaf))
+}
+
+func latestStart(chain []*x509.Certificate) time.Time {
+	return slices.MaxFunc(chain, func(a, b *x509.Certificate) int { return a.NotBefore.Compare(b.NotBefore) }).NotBefore
 }
 
 // goodUntil checks a node's certificate, which intermediates may follow, and returns when it will stop being accepted.

@@ -34,6 +34,7 @@ type Node struct {
 	certificates *Watched[certificates]
 	passwords    *Watched[rolePasswords]
 	logins       *logins
+	peers        *peerConns
 }
 
 // LoadNode reads the credentials in dir. A role's password that has no file there comes from
@@ -56,6 +57,7 @@ func LoadNode(dir string) (n Node, err error) {
 	if n.certificates, err = watchCertificates(dir); err != nil {
 		return Node{}, err
 	}
+	n.peers = new(peerConns)
 	n.logins = &logins{builtIn: grants{}, named: grants{}}
 	n.logins.builtIn.keepTo(n.passwords.Get().passwords)
 	return n, nil
@@ -76,6 +78,7 @@ func (n Node) Follow(ctx context.Context, host string, log *slog.Logger) {
 		n.logins.adoptBuiltIn(next.passwords)
 		return nil
 	})
+	go n.reviewPeers(ctx, n.certificates.Get(), log)
 	go n.certificates.follow(ctx, log, func(next *certificates) error {
 		now, known := n.fleetTime()
 		if !known {
@@ -139,10 +142,16 @@ func (n Node) PeerTLS() *tls.Config {
 		return nil
 	}
 	return &tls.Config{
-		GetCertificate:       ServerTLS(n.own).GetCertificate,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return n.own(), nil },
-		MinVersion:           tls.VersionTLS13,
-		ClientAuth:           tls.RequireAnyClientCert,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			n.peers.add(hello.Context())
+			return n.own(), nil
+		},
+		GetClientCertificate: func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			n.peers.add(request.Context())
+			return n.own(), nil
+		},
+		MinVersion: tls.VersionTLS13,
+		ClientAuth: tls.RequireAnyClientCert,
 		// Each end asks whether the other is a node, not what its host is called. So verifyNode
 		// replaces the library's check, and runs on every handshake.
 		InsecureSkipVerify:     true,

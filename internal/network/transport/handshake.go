@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/direct"
 	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -110,7 +111,13 @@ func greet(ctx context.Context, stream net.Conn, timeout time.Duration, exchange
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { hangUp(stream) })
-	err := exchange()
+	var err error
+	if secured, ok := stream.(*tls.Conn); ok {
+		err = auth.HandshakeWithPeer(secured)
+	}
+	if err == nil {
+		err = exchange()
+	}
 	if !stop() {
 		return tcp.ErrNoAnswer
 	}

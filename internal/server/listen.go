@@ -32,20 +32,22 @@ func listen(at address.Address, credentials auth.Node, shares descriptors, log *
 		tls           *tls.Config
 		// limits is nil for clients, whose connections package resp bounds.
 		limits *admit.Limits
+		secure func(net.Listener, *tls.Config) net.Listener
 	}{
-		{"clients", at.Client(), credentials.PublicTLS(), nil},
-		{"peers", at.Peer(), credentials.PeerTLS(), &shares.peers},
-		{"HTTP", at.HTTP(), credentials.PublicTLS(), &shares.http},
+		{"clients", at.Client(), credentials.PublicTLS(), nil, admit.TLS},
+		{"peers", at.Peer(), credentials.PeerTLS(), &shares.peers, transport.ListenTLS},
+		{"HTTP", at.HTTP(), credentials.PublicTLS(), &shares.http, tls.NewListener},
 	} {
 		socket, err := direct.Listen(port.addr)
 		if err != nil {
 			l.close()
 			return nil, fmt.Errorf("opening the port for %s (a node uses PORT, PORT+1 and PORT+2): %w", port.purpose, err)
 		}
-		if port.limits == nil {
-			socket = admit.TLS(socket, port.tls)
-		} else if socket = admit.Listen(socket, *port.limits, log); port.tls != nil {
-			socket = tls.NewListener(socket, port.tls)
+		if port.limits != nil {
+			socket = admit.Listen(socket, *port.limits, log)
+		}
+		if port.tls != nil {
+			socket = port.secure(socket, port.tls)
 		}
 		l.ports = append(l.ports, socket)
 	}

@@ -29,7 +29,9 @@ type thread struct {
 	// sockets has, in its first used places, zero or a descriptor of the thread's own plus one. The thread closes
 	// a negated one, and frees its place. So it never writes to a number that has come to mean another connection.
 	sockets [mostSockets]int32
-	flash   byte
+	// stocks has what to send on each socket, or nil for a bare byte.
+	stocks [mostSockets]*Stock
+	flash  byte
 }
 
 // mostSockets is far more than a node has neighbours. Any further ones get no flashes.
@@ -43,7 +45,8 @@ func Start(nap time.Duration) *Beacon {
 }
 
 // Add has the beacon flash on a connection, until remove is called. That also ends the connection.
-func (b *Beacon) Add(c *net.TCPConn) (remove func(), err error) {
+// If there is a stock, the flashes come from it, and nothing else may be written to c.
+func (b *Beacon) Add(c *net.TCPConn, stock *Stock) (remove func(), err error) {
 	raw, err := c.SyscallConn()
 	if err != nil {
 		return nil, err
@@ -62,6 +65,7 @@ func (b *Beacon) Add(c *net.TCPConn) (remove func(), err error) {
 	if err != nil {
 		return nil, err
 	}
+	t.stocks[free] = stock
 	atomic.StoreInt32(&t.sockets[free], int32(fd+1))
 	atomic.StoreUint32(&t.used, max(t.used, free+1))
 	return sync.OnceFunc(func() {
@@ -102,6 +106,8 @@ func (t *thread) run() {
 	runtime.KeepAlive(t) // The collector does not look into loop's frame.
 }
 
+const sendFlags = syscall.MSG_NOSIGNAL | syscall.MSG_DONTWAIT
+
 // loop must not allocate, grow its stack, store a pointer or panic.
 //
 //go:nosplit
@@ -117,12 +123,27 @@ func (t *thread) loop() {
 		}
 		closed = t.closed != 0
 		for i := range min(t.used, mostSockets) {
-			switch fd := t.sockets[i]; {
+			switch fd, s := t.sockets[i], t.stocks[i]; {
 			case fd < 0 || fd > 0 && closed:
 				t.sockets[i] = 0
 				syscall.RawSyscall6(syscall.SYS_CLOSE, uintptr(max(fd, -fd)-1), 0, 0, 0, 0, 0)
+			case fd > 0 && s != nil:
+				asked := s.asked
+				if !due && asked == s.obeyed {
+					continue
+				}
+				s.obeyed = asked
+				// A flash takes two calls at the end of the ring.
+				for left := min(s.flashBytes, s.filled-s.sent); left > 0; {
+					at := s.sent % stockBytes
+					n, _, failed := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(fd-1), uintptr(unsafe.Pointer(&s.ring[at])), uintptr(min(left, stockBytes-at)), sendFlags, 0, 0)
+					if failed != 0 {
+						break
+					}
+					s.sent, left = s.sent+uint32(n), left-uint32(n)
+				}
 			case fd > 0 && due:
-				syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(fd-1), uintptr(unsafe.Pointer(&t.flash)), 1, syscall.MSG_NOSIGNAL|syscall.MSG_DONTWAIT, 0, 0)
+				syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(fd-1), uintptr(unsafe.Pointer(&t.flash)), 1, sendFlags, 0, 0)
 			}
 		}
 	}

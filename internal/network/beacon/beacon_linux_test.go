@@ -44,7 +44,7 @@ func TestItFlashesWhileNoGoroutineCanRun(t *testing.T) {
 	time.Sleep(time.Millisecond) // The beacon's goroutine gets its only turn.
 	runtime.GC()
 	raw, _ := far.SyscallConn()
-	if _, err := b.Add(near); err != nil {
+	if _, err := b.Add(near, nil); err != nil {
 		t.Fatal(err)
 	}
 	raw.Control(func(fd uintptr) {
@@ -58,7 +58,7 @@ func TestARemovedConnectionEndsAtOnce(t *testing.T) {
 	b := Start(time.Hour)
 	defer b.Close()
 	near, far := connect(t)
-	remove, err := b.Add(near)
+	remove, err := b.Add(near, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,7 +14,7 @@ type Beacon struct{}
 func Start(time.Duration) *Beacon { return new(Beacon) }
 
 // Add does nothing.
-func (*Beacon) Add(*net.TCPConn) (remove func(), err error) { return func() {}, nil }
+func (*Beacon) Add(*net.TCPConn, *Stock) (remove func(), err error) { return func() {}, nil }
 
 // Rest reports no flashes.
 func (*Beacon) Rest() (flashes int) { return 0 }

@@ -6,12 +6,17 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/tcp"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
-// The lane of flashes has the handshake of any other. After that it runs beneath TLS, which the beacon's thread
-// could not use, and its bytes mean nothing. Only the time at which the kernel got them does, and whoever forges
-// them can only delay a failover by a few periods.
+// The lane of flashes has the handshake of any other. After that its bytes mean nothing, and only the time at which the
+// kernel got them does. The beacon's thread cannot encrypt, so with TLS it sends records that were sealed beforehand.
+// Until compat.Second is in use, the other end may not understand those, and the lane runs beneath TLS.
+
+var flashByte = []byte{0}
+
+func (t *Transport) sealsFlashes() bool { return t.cfg.TLS != nil && t.cfg.InUse() >= compat.Second }
 
 // tendEvery is how often a lane of flashes carries something in any case, which keeps it open and finds it broken.
 const tendEvery = 5 * time.Second
@@ -23,9 +28,28 @@ type Beacon Transport
 func (b *Beacon) Aim(to quorum.NodeID) {
 	t := (*Transport)(b)
 	l := t.link(route{to, flashes})
-	if c := l.current(); (c == nil || time.Since(l.tendedAt) >= tendEvery) && t.link(route{to, Control}).current() != nil {
+	c := l.current()
+	due := c == nil || time.Since(l.tendedAt) >= tendEvery
+	switch {
+	case c != nil && c.stock != nil:
+		if c.restock(); due {
+			l.tendedAt = time.Now()
+			c.used.Store(true)
+			c.stock.SendOne()
+			t.spawn(c.closeIfStalled)
+		}
+	case c != nil && t.sealsFlashes():
+		t.spawn(c.close)
+	case due && t.link(route{to, Control}).current() != nil:
 		l.tendedAt = time.Now()
 		t.Send(to, flashes, nil)
+	}
+}
+
+// restock makes no system call. If TLS has failed, the reader closes the connection.
+func (c *conn) restock() {
+	for err := error(nil); err == nil && c.stock.HasRoom(); {
+		_, err = c.stream.Write(flashByte)
 	}
 }
 
@@ -43,6 +67,10 @@ func (l *link) silence() time.Duration {
 	if c := l.current(); c != nil {
 		if s, ok := socket(c.stream).(*net.TCPConn); ok {
 			if silence, known := tcp.Silence(s); known {
+				if u := c.underlay; u != nil && u.wanting.Load() && tcp.Unread(s) == 0 {
+					// The last bytes have been read, and anybody could have sent them.
+					return max(silence, u.sinceVouched())
+				}
 				return silence
 			}
 		}
@@ -52,7 +80,7 @@ func (l *link) silence() time.Duration {
 
 // flash lends the connection to the beacon, and discards what arrives until it ends.
 func (c *conn) flash() {
-	s, ok := c.bare.(*net.TCPConn)
+	s, ok := socket(c.stream).(*net.TCPConn)
 	if !ok {
 		return
 	}
@@ -63,7 +91,7 @@ func (c *conn) flash() {
 		}
 		c.link.adopt(c)
 	}
-	if remove, err := c.link.t.beacon.Add(s); err == nil {
+	if remove, err := c.link.t.beacon.Add(s, c.stock); err == nil {
 		defer remove()
 		c.unflash.Store(&remove)
 		for buffer := make([]byte, 64); err == nil; {

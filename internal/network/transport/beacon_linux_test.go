@@ -1,35 +1,94 @@
 package transport
 
 import (
-	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/brightgate/tutti/internal/network/beacon"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
-// Only a dials, and neither rests its beacon, so both flash on the one connection.
-func TestFlashesPassBothWaysBeneathTLSAndAreNotDelivered(t *testing.T) {
+// newTLSPair returns nodes at the first cluster version, of which a has dialled b. Neither rests its beacon.
+func newTLSPair(t *testing.T, flashAfter time.Duration) (a, b *node, finalize func()) {
 	certified := httptest.NewTLSServer(nil)
-	defer certified.Close()
-	a, b := newPair(t)
+	t.Cleanup(certified.Close)
+	a, b = newPair(t)
+	var version atomic.Value
+	version.Store(compat.First)
+	for _, n := range []*node{a, b} {
+		n.cfg.InUse = func() compat.Version { return version.Load().(compat.Version) }
+		n.beacon.Close()
+		n.beacon = beacon.Start(flashAfter)
+	}
 	a.cfg.TLS = certified.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
-	go b.Serve(tls.NewListener(b.listener, certified.TLS))
+	go b.Serve(ListenTLS(b.listener, certified.TLS))
 	a.reach(t, b, "heartbeat")
-	(*Beacon)(a.Transport).Aim(b.id)
+	return a, b, func() { version.Store(compat.Second) }
+}
 
+// awaitFlashes returns when flashes have been passing for a while in each direction.
+func awaitFlashes(t *testing.T, a, b *node, while time.Duration) {
 	for _, pair := range [][2]*node{{a, b}, {b, a}} {
 		var first time.Time
-		eventually(t, "a second flash", func() bool {
+		eventually(t, "a later flash", func() bool {
+			if (*Beacon)(a.Transport).Aim(b.id); b.link(route{a.id, flashes}).current() != nil {
+				(*Beacon)(b.Transport).Aim(a.id)
+			}
 			_, silence := (*Beacon)(pair[0].Transport).Silence(pair[1].id)
 			latest := time.Now().Add(-silence)
 			if first.IsZero() && silence < time.Hour {
 				first = latest
 			}
-			return !first.IsZero() && latest.Sub(first) > 50*time.Millisecond
+			return !first.IsZero() && latest.Sub(first) > while
 		})
+	}
+}
+
+func TestFlashesPassBothWaysAtEitherVersionAndAreNotDelivered(t *testing.T) {
+	a, b, finalize := newTLSPair(t, time.Millisecond)
+	awaitFlashes(t, a, b, 50*time.Millisecond)
+	if c := b.link(route{a.id, flashes}).current(); c.underlay != nil {
+		t.Error("flashes are sealed while the other node may be unable to read them")
+	}
+	finalize()
+	var sealed *conn
+	eventually(t, "a sealed lane", func() bool {
+		(*Beacon)(a.Transport).Aim(b.id)
+		sealed = b.link(route{a.id, flashes}).current()
+		return sealed != nil && sealed.underlay != nil
+	})
+	// That is time to go round the stock.
+	if awaitFlashes(t, a, b, 500*time.Millisecond); sealed.closed.Load() {
+		t.Error("TLS has refused a flash")
 	}
 	if heard := b.received.count("heartbeat") * len("heartbeat"); len(a.received.get()) > 0 || len(b.received.get()) != heard {
 		t.Errorf("the nodes received %q and %q", a.received.get(), b.received.get())
+	}
+}
+
+// The second kind is the start of a long record, which TLS cannot refuse before its end.
+func TestBytesBeneathTLSAreNoSignOfLife(t *testing.T) {
+	for _, lane := range []Lane{Control, flashes} {
+		for kind, start := range map[string]string{"junk": "", "endless record": "\x17\x03\x03\x40\x00"} {
+			t.Run(lane.String()+" "+kind, func(t *testing.T) {
+				a, b, finalize := newTLSPair(t, time.Hour)
+				finalize()
+				var near *conn
+				eventually(t, "the lane", func() bool {
+					(*Beacon)(a.Transport).Aim(b.id)
+					near = a.link(route{b.id, lane}).current()
+					return near != nil && b.link(route{a.id, lane}).current() != nil
+				})
+				socket(near.stream).Write([]byte(start))
+				eventually(t, "silence", func() bool {
+					socket(near.stream).Write([]byte{0})
+					time.Sleep(20 * time.Millisecond)
+					return b.link(route{a.id, lane}).silence() > 500*time.Millisecond
+				})
+			})
+		}
 	}
 }

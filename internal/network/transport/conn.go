@@ -2,12 +2,14 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/admit"
+	"github.com/brightgate/tutti/internal/network/beacon"
 	"github.com/brightgate/tutti/internal/network/direct"
 	"github.com/brightgate/tutti/internal/network/tcp"
 )
@@ -16,8 +18,12 @@ import (
 type conn struct {
 	link   *link
 	stream net.Conn
-	// bare is what is read and written: the stream or, for flashes, its socket.
-	bare    net.Conn
+	// bare is what is read and written: the stream or, for flashes that are not sealed, its socket.
+	bare net.Conn
+	// underlay is nil unless bare has TLS.
+	underlay *underlay
+	// stock is nil except for sealed flashes. Only Beacon.Aim refills it.
+	stock   *beacon.Stock
 	raw     direct.Trier // nil if the socket cannot be written to directly
 	dialled bool         // by this node
 	opened  time.Time
@@ -30,13 +36,21 @@ type conn struct {
 	unflash atomic.Pointer[func()]
 }
 
-func newConn(l *link, stream net.Conn, dialled bool) *conn {
+// newConn takes the lane that the hello has named.
+func newConn(l *link, stream net.Conn, lane Lane, dialled bool) *conn {
 	c := &conn{link: l, stream: stream, bare: stream, dialled: dialled, opened: time.Now()}
-	if l.lane == flashes {
-		c.bare = socket(stream)
-	}
 	if peeked, ok := stream.(*peekedConn); ok {
 		stream = peeked.Conn
+	}
+	if lane == flashes {
+		c.bare = socket(stream)
+	} else if secured, ok := stream.(*tls.Conn); ok {
+		c.underlay, _ = secured.NetConn().(*underlay)
+	}
+	if lane == sealedFlashes && c.underlay != nil {
+		c.stock = new(beacon.Stock)
+		c.underlay.stock.Store(c.stock)
+		c.restock()
 	}
 	if admitted, ok := stream.(*admit.Conn); ok {
 		stream = admitted.Conn
@@ -88,6 +102,9 @@ func (c *conn) read() {
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.bare.Read(b)
 	c.used.Store(true)
+	if n > 0 && c.underlay != nil {
+		c.underlay.vouch()
+	}
 	return n, err
 }
 
@@ -96,6 +113,10 @@ const pieceBytes = 256 << 10
 
 // write sends what is left of a sealed frame, and releases it.
 func (c *conn) write(f *frame) {
+	if c.stock != nil {
+		f.release() // It was sent only to have the lane dialled.
+		return
+	}
 	for {
 		rest := f.bytes[f.sent:]
 		n, err := c.bare.Write(rest[:min(len(rest), pieceBytes)])

@@ -35,18 +35,26 @@ func (l *link) dial(ctx context.Context) error {
 	}
 	tune(stream, patience)
 	if stream = direct.Conn(stream); t.cfg.TLS != nil {
-		stream = tls.Client(stream, forHost(t.cfg.TLS, node.PeerAddr))
+		stream = tls.Client(newUnderlay(stream), forHost(t.cfg.TLS, node.PeerAddr))
+	}
+	lane := l.lane
+	if lane == flashes && t.sealsFlashes() {
+		lane = sealedFlashes
 	}
 	err = greet(ctx, stream, 2*patience, func() error {
-		if _, err := stream.Write(hello{t.cfg.Cluster, t.cfg.Self, l.peer, l.lane}.encode()); err != nil {
+		if _, err := stream.Write(hello{t.cfg.Cluster, t.cfg.Self, l.peer, lane}.encode()); err != nil {
 			return err
 		}
-		return readVerdict(stream)
+		err := readVerdict(stream)
+		if err == nil && lane == sealedFlashes {
+			_, err = stream.Write(flashByte) // for which the other end waits
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	if c := newConn(l, stream, true); !l.adopt(c) || !t.spawn(c.read) {
+	if c := newConn(l, stream, lane, true); !l.adopt(c) || !t.spawn(c.read) {
 		c.close()
 	}
 	return nil
@@ -78,7 +86,7 @@ func (t *Transport) answer(stream net.Conn) {
 		return v
 	})
 	if err == nil {
-		newConn(t.link(route{h.from, h.lane}), stream, false).read()
+		newConn(t.link(route{h.from, min(h.lane, flashes)}), stream, h.lane, false).read()
 	}
 }
 

@@ -349,14 +349,14 @@ func TestASlowFrameIsNotIdleness(t *testing.T) {
 		// The frame takes at least a second, which is more than two of these periods.
 		const idleAfter = 400 * time.Millisecond
 		near, far := net.Pipe()
-		sender := newConn(&link{t: &Transport{idleAfter: idleAfter}}, near, true)
+		sender := newConn(&link{t: &Transport{idleAfter: idleAfter}}, near, Data, true)
 		received := 0
 		receiving := &Transport{idleAfter: idleAfter, ctx: t.Context(), cfg: Config{
 			Meta:    func() *meta.State { return new(meta.State) },
 			MayRead: func(compat.Version) bool { return true },
 			Receive: func(_ quorum.NodeID, payload []byte) { received += len(payload) },
 		}}
-		receiver := newConn(&link{t: receiving}, slowConn{far}, true)
+		receiver := newConn(&link{t: receiving}, slowConn{far}, Data, true)
 		sender.closeWhenIdle()
 
 		f := newFrame()

@@ -78,7 +78,7 @@ func readHello(in io.Reader) (hello, error) {
 	}
 	r := codec.NewReader(b[start:])
 	h := hello{meta.ClusterID(r.Fixed()), quorum.NodeID(r.Fixed()), quorum.NodeID(r.Fixed()), Lane(r.Byte())}
-	if !intact(b) || h.from == 0 || h.lane > flashes {
+	if !intact(b) || h.from == 0 || h.lane > sealedFlashes {
 		return hello{}, errDamaged
 	}
 	return h, nil

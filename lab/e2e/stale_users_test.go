@@ -36,24 +36,7 @@ func TestARevokedAdminChangesNothingThroughANodeThatHasNotHeard(t *testing.T) {
 	s := startSecured(t, devcluster.Config{Nodes: 3, Ensembles: 1, Credentials: newCredentials(t)})
 	stale, others := s.Nodes()[0], s.Nodes()[1:]
 	password := s.run("user add olga --role admin")
-	devtest.Must(t, s.WaitHealthy(s.ctx))
-	cl, err := s.dial("olga", password)
-	devtest.Must(t, err)
-	stale.Freeze()
-	// Until then, the revocation would be pushed into its sockets.
-	devtest.Must(t, devcluster.Until(s.ctx, 20*time.Millisecond, func() error {
-		if nodes, _ := cl.DoAt(s.ctx, others[0].Addr, "CLUSTER", "NODES"); !strings.Contains(fmt.Sprint(nodes), "fail") {
-			return errors.New("it is not recorded as down")
-		}
-		return nil
-	}))
-	cl.Close()
-	_, err = s.Admin(s.ctx, "user", "revoke", "olga")
-	wantError(t, err, "back in touch: "+stale.Name)
-	for _, n := range others {
-		n.Freeze()
-	}
-	stale.Thaw()
+	s.revokeUnheard("olga", password)
 	lost := map[string]any{"nodes": []string{others[0].Name}, "sure": true}
 	wantError(t, <-s.post(stale, "olga", password, "/v1/lost", lost), "the root cannot confirm that olga is still an admin: give the nodes' own admin.password")
 
@@ -68,6 +51,29 @@ func TestARevokedAdminChangesNothingThroughANodeThatHasNotHeard(t *testing.T) {
 		n.Thaw()
 	}
 	wantError(t, <-outcome, "has been revoked")
+}
+
+// revokeUnheard revokes a user while the first node is paused, and then lets only that node run.
+func (s secured) revokeUnheard(user, password string) {
+	stale, others := s.Nodes()[0], s.Nodes()[1:]
+	devtest.Must(s.t, s.WaitHealthy(s.ctx))
+	cl, err := s.dial(user, password)
+	devtest.Must(s.t, err)
+	stale.Freeze()
+	// Until then, the revocation would be pushed into its sockets.
+	devtest.Must(s.t, devcluster.Until(s.ctx, 20*time.Millisecond, func() error {
+		if nodes, _ := cl.DoAt(s.ctx, others[0].Addr, "CLUSTER", "NODES"); !strings.Contains(fmt.Sprint(nodes), "fail") {
+			return errors.New("it is not recorded as down")
+		}
+		return nil
+	}))
+	cl.Close()
+	_, err = s.Admin(s.ctx, "user", "revoke", user)
+	wantError(s.t, err, "back in touch: "+stale.Name)
+	for _, n := range others {
+		n.Freeze()
+	}
+	stale.Thaw()
 }
 
 // awaitLogin returns the first answer to a login, over HTTP and from the Go client, once the node has read its disk.

@@ -26,6 +26,9 @@ An independent tester then measured it on a real gateway, where the limits on gu
 A gateway could check passwords itself if it were given their digests, but that is a new feature, and it now holds no secrets.
 Keeping digests of the passwords that it has seen on disk would not help the first login either, and would be such a secret.
 
+**Nor can the gateway pass on each guess's address,** for the nodes to pace by. It has no credentials, so a node cannot tell it from a stranger that makes addresses up, who would then get 12,800 guesses a second in place of 50.
+Passing them over a connection that has logged in gives the same to any user with the password for reading, against the admin's, and does nothing for a gateway that has just started.
+
 ## Logins at a gateway, in release 0.3.0
 
 A [gateway](../docs/clients.md) has no password of its own. Give it `--ca`, and each caller logs in with one of the cluster's passwords.

@@ -25,3 +25,18 @@ A gateway with no named user asks all the nodes about the first.
 **Cost.** A machine that is off fails `revoke` until it is declared lost, though the revocation is saved. If every running node has restarted, and they are under half of the members, only the roles' own passwords work. Beside a silent node, a gateway's first named login takes 0.8 s.
 
 An independent test of the fix found that a stopped node could go back to 0.3.0, and take the password after `revoke` had succeeded. A stopped node is now passed over only if its directory shuts that release out.
+
+## Connections that outlived their authority
+
+A certificate was judged only at the handshake, so a leaked node key kept its connections after its authority had been dropped. A node now judges the connections to its peer port, and the lanes that it has dialled, again when its authorities change (`auth.Node.reviewPeers`).
+It leaves dates out of that. Closing a connection when its certificate ends would cut every link at once if most clocks jumped, and no new one could be made.
+
+`auth.TestConnectionsEndWithTheirAuthorityButNotWithTheirCertificate` fails without it. The cost is that sound nodes dial each other again at the last step of a change of authority. Three such changes under a sale on five nodes cost no election and no failed request, and the slowest took 73 ms (one run).
+
+Calls and client connections that were made *to* the holder of a leaked key are not closed. Those exist only if it has been a member, or has had a member's address.
+
+## Why a node that is cut off must take the password
+
+Take a node that hears from nobody. In one run the others are down, nothing has been revoked, and it must let a user in, since logins need no root. In another they are beyond a partition, and have revoked that user.
+The node gets the same messages in both, so it lets the user in in both. A lease on the users would choose the other way, and lock every named user out during an outage of the root.
+What can be kept is that `revoke` does not report success then. `e2e.TestKnownL16ANodeThatIsCutOffTakesARevokedPassword` shows it.

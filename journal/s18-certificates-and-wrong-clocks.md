@@ -25,6 +25,17 @@ Nor would it help for the other node to vouch for its certificate in the handsha
 **Rejected on paper.** A renewed certificate could begin when the one that it replaces did, so that a clock within the old life is within the new one too. But the start would then never move, and the latest start is all
 that lets a node with a wrong clock refuse a certificate that ended years ago. It would also do nothing for a clock that is ahead, or for certificates from another authority.
 
+## Judging again once the time is known
+
+An ended certificate that a node accepted just after its start kept that connection for good. A node now judges its connections once more, when it first knows the fleet's time and its own certificate is current by that.
+`auth.TestAnEndedCertificateLosesItsConnectionWhenTheTimeIsLearned` fails without it. If its own has really ended, it closes nothing, since a cluster whose certificates have all ended would otherwise cut every link.
+
+**The two open cases cannot both be closed.** A node starts, and is shown a certificate that has ended by its clock. In one run the clock is ahead and the certificate is good. In another the clock is right and the key was stolen.
+Its disk, its clock and its messages are the same, so whichever it does is wrong in one. Today it accepts if its own certificate seems to have ended too, and otherwise refuses. Two ways round that were weighed:
+
+- It could accept any date on a connection that only tells the time. But the holder of an ended key could then tell a time at which that key was good, to a node whose clock is right.
+- It could keep the last time that it knew on disk, as a floor. That says nothing of how long it was down. And if most clocks were once far ahead, the floor would lock the nodes out after the clocks were mended.
+
 ## The rule in release 0.3.0
 
 A node checks other nodes' certificates by [the fleet's time](../docs/protocol.md#the-time-of-day). So if most clocks leave the life of the certificates, nodes make no new connections to each other until the clocks are set right.

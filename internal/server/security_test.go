@@ -228,11 +228,9 @@ func (s secured) testPeerPort(t *testing.T) {
 		return &tls.Config{InsecureSkipVerify: true, Certificates: certificates}
 	}
 	nodeOf := func(dir string) *tls.Config {
-		n, err := auth.LoadNode(dir)
+		certificate, err := tls.LoadX509KeyPair(filepath.Join(dir, "node.crt"), filepath.Join(dir, "node.key"))
 		must(t, err)
-		certificate, err := n.PeerTLS().GetClientCertificate(nil)
-		must(t, err)
-		return presenting(*certificate)
+		return presenting(certificate)
 	}
 	for name, config := range map[string]*tls.Config{
 		"no TLS":                 nil,

@@ -26,8 +26,11 @@ The audit's story reads the oscillator, as nodes do, since Go's clock may be sle
 
 The first limit on a change of leader had no second for a restart. A seed broke it by 61 ms: its only peer had crashed behind a stalled disk, which the guarantees allow for.
 
-The loads on real processes still allow a second for all changes of leader, and excuse gaps in service. That is about what is promised, since a gap is the time from a leader's last heartbeat to the election.
-They see no elections, so a tighter limit would fail by chance. The market's check leaves out a hold whose key another request may have changed or marked in time.
+A history from real processes shows no elections, so its check allowed every hold a second, and excused gaps in service. Each load of `lab/workload` now also has *timekeepers*. One reads its leader's epoch from a ticket, takes a hold, reads that 0.04% and 0.15 ms after its time, and reads the epoch again. If that is the same, the hold must be gone, whatever faults or gaps there were. The planted bug `history-holds-end-late` makes holds 0.5% too long, and they catch it.
+
+A hold that has seen an election is still allowed the second and the gaps. That is about what is promised, since a gap is the time from a leader's last heartbeat to the election.
+
+The market's check leaves out a hold whose key another request may have changed or marked in time.
 
 ## Excuses for a change of generation
 

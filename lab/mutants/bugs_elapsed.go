@@ -30,6 +30,8 @@ var elapsedBugs = []mutant{
 		[]edit{{"protocol/participant", "tx.After(c.Microseconds)", "tx.After(c.Microseconds + c.Microseconds/10)"}}},
 	{"odometer-runs-slow", "holds last half a percent too long",
 		[]edit{{"protocol/elapsed", "run - run/mono.DriftDivisor", "run - run/200"}}},
+	{"history-holds-end-late", "holds last half a percent too long, which only the timekeepers of a load can see",
+		[]edit{{"protocol/kv", "now+min(microseconds, LatestEnd-now)", "now+min(microseconds+microseconds/200, LatestEnd-now)"}}},
 	{"odometer-not-slowed", "a fast oscillator ends holds early",
 		[]edit{{"protocol/elapsed", "run - run/mono.DriftDivisor", "run"}}},
 	{"stamp-ignores-grain", "a timer that is stamped by a reading that trails ends early by as much",

@@ -65,6 +65,7 @@ func (c Config) address() []string {
 //   - tinkerers, who send every other command to a few keys;
 //   - stock clients, who do both over plain connections, and run transactions;
 //   - loiterers, who let holds of several seats run out, and watch how they end;
+//   - timekeepers, who read each of their holds the moment that it must be gone;
 //   - scripters, who do as fans and tinkerers do, but from Lua, by EVAL and EVALSHA;
 //   - transactors, who put scripts between MULTI and EXEC;
 //   - editors, who change parts of values, and combine, rename and copy keys;
@@ -80,8 +81,9 @@ type Load struct {
 	cfg           Config
 	seats, others rows
 	// edited rows are apart from the others, since a value that is computed cannot be traced to its writer.
-	edited rows
-	locks  Locks
+	edited      rows
+	locks       Locks
+	punctuality punctuality
 	// Market is nil without Config.Baskets.
 	Market *Market
 	// probes has a hash tag for each probed ensemble.
@@ -124,6 +126,7 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 	l.startReaders()
 	l.startScriptersAndEditors(run)
 	l.startTransactors()
+	l.startTimekeepers(run)
 	if len(cfg.Gateways) > 0 {
 		l.startGatewayCallers()
 		l.startLockers(run)
@@ -196,6 +199,9 @@ func (l *Load) Audit(ctx context.Context) history.Verdicts {
 		l.rules.Outages = append(l.rules.Outages, history.Outage{From: gap.From, To: gap.To, Covers: covers})
 	}
 	verdicts := l.audit(ctx, since)
+	if v := l.Punctuality(); v.Checked > 0 {
+		verdicts = append(verdicts, v)
+	}
 	if len(l.cfg.Gateways) > 0 {
 		verdicts = append(verdicts, l.locks.Verdict())
 	}

@@ -28,6 +28,23 @@ func TestTheRarerRequestsSucceedAndAreChecked(t *testing.T) {
 	devtest.Must(t, tooFew)
 }
 
+func TestHoldsEndOnTimeUnderLoad(t *testing.T) {
+	config := devcluster.Config{Nodes: 1, Ensembles: 2, Lease: 2 * time.Second}
+	cluster := devtest.Start(t, config)
+	ctx := devtest.Context(t)
+	load, err := Start(ctx, Config{Addrs: cluster.Addrs, Ensembles: config.Ensembles, Lease: config.Lease})
+	devtest.Must(t, err)
+	defer load.Close()
+	tooFew := devcluster.Until(ctx, 100*time.Millisecond, func() error {
+		if timed := load.Punctuality().Checked; timed < 40 {
+			return fmt.Errorf("only %d holds have been timed", timed)
+		}
+		return nil
+	})
+	devtest.Must(t, load.Audit(devtest.Context(t)).Err())
+	devtest.Must(t, tooFew)
+}
+
 func TestABackupUnderLoadHasWholeBasketsAndTrueSums(t *testing.T) {
 	config := devcluster.Config{Nodes: 3, Ensembles: 8, Lease: 2 * time.Second}
 	cluster := devtest.Start(t, config)

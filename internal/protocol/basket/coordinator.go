@@ -183,7 +183,7 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 	}
 	switch s.command {
 	case OpenCommand:
-		ruling := readRuling(&r)
+		ruling := ReadRuling(&r)
 		c.opened(fate(), ruling)
 	case CheckCommand:
 		vote := readVote(&r)
@@ -201,7 +201,7 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 		placing := readPlacing(&r)
 		c.placed(fate(), placing)
 	case DecideCommand:
-		ruling := readRuling(&r)
+		ruling := ReadRuling(&r)
 		c.decided(fate(), ruling)
 	case ApplyCommand:
 		if c.endsRound(fate() == Answered) && !c.stopped {

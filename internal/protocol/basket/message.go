@@ -291,6 +291,7 @@ func (r *Ruling) Append(b []byte) []byte {
 	return r.Result.Append(codec.AppendInt(codec.AppendInt(b, r.Until), r.Now))
 }
 
-func readRuling(r *codec.Reader) Ruling {
+// ReadRuling decodes what Ruling.Append wrote.
+func ReadRuling(r *codec.Reader) Ruling {
 	return Ruling{Standing(r.UintUpTo(int(Lost))), uint32(r.Uint()), r.Uint(), r.Int(), r.Int(), ReadResult(r)}
 }

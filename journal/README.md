@@ -247,6 +247,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L13](l13-damaged-writes.md) | a write that was damaged on its way passed a follower's seals (partly open) |
 | [L14](l14-founders-that-were-sealed.md) | a founder's early disk passed for one that had never had data (partly open) |
 | [L16](l16-revocations-that-a-node-missed.md) | a revoked password worked at nodes that had not heard (partly open) |
+| [L17](l17-signs-of-life-within-tls.md) | signs of life went beneath TLS |
 | [L20](l20-no-room-for-a-confirms-reply.md) | a confirm found no room for its reply |
 | [L21](l21-date-jumps-under-a-mark.md) | a request's order rested on the time of day not jumping |
 | [L22](l22-phpredis-and-timeouts.md) | phpredis's cluster client takes TIMEOUT for false (open) |
@@ -254,6 +255,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L31](l31-reads-among-baskets.md) | reads had no turn among baskets |
 | [L32](l32-a-frozen-leader-and-a-cut.md) | a frozen leader held up a follower (partly open) |
 | [L37](l37-memory-beyond-the-limit.md) | a node could outgrow its memory limit (partly open) |
+| [L42](l42-passwords-beside-an-own-authority.md) | `tutti certs` made no passwords beside an authority of your own |
 | [L50 to L69](l50-narrowed-promises.md) | promises that had got narrower |
 | [L55](l55-stalled-disk-and-restart.md) | holds ended late after an outage (open after a reboot, with a proof) |
 | [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |

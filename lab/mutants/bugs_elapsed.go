@@ -22,6 +22,8 @@ var elapsedBugs = []mutant{
 		[]edit{{"protocol/ensemble", "f.makeUpForQueues()", ""}}},
 	{"leaders-clock-on-own-odometer", "a follower reads its leader's clock by its own odometer",
 		[]edit{{"protocol/ensemble", "f.sealer.clock.At(heard.Mileage)", "f.sealer.clock.At(p.env.Mileage)"}}},
+	{"heartbeat-has-an-old-mileage", "a heartbeat has a mileage from long before it was sent",
+		[]edit{{"protocol/core", "h.odometer.At(awake)", "h.odometer.At(awake)-1e6"}}},
 	{"proof-keeps-own-reading", "a peer that copies another's keys in order to be proven keeps its own reading",
 		[]edit{{"protocol/ensemble", "p.setMark(m.Mark, b.clock)", "p.setMark(m.Mark, p.Clock)"}}},
 	{"copies-lose-a-second", "each change of leader makes holds up to a second later",

@@ -127,6 +127,25 @@ func TestANewLeaderThatHasRebootedTakesAnothersReading(t *testing.T) {
 	})
 }
 
+// The leader's last write arrives a second late. Its Core has stuck meanwhile, but its heartbeats have gone on.
+func TestALeaderThatHasStuckMakesAHoldNoLater(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		s.requireLate(s.timeHold(10*time.Second, func() {
+			delayed := s.hold(all(kind(ensemble.Write), from(cast[0])))
+			silenced := s.drop(kind(ensemble.Poll))
+			submit(cast[0], bulk{count: 1}, map[kv.Outcome]int{})
+			cast[0].jam(5 * time.Second)
+			s.pass(time.Second)
+			s.mend(delayed)
+			s.pass(s.lease)
+			s.mend(silenced)
+			s.successor(cast[0])
+		}), 0, s.lease)
+		s.sitOutProbations()
+	})
+}
+
 func TestAPowerCutPausesAHold(t *testing.T) {
 	t.Parallel()
 	const dark = 20 * time.Second

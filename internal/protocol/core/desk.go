@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/health"
 	"github.com/brightgate/tutti/internal/protocol/lease"
@@ -31,7 +30,6 @@ type bulletin struct {
 	neighbours       quorum.List
 	health           lease.Health
 	roster           uint64
-	mileage          elapsed.Mileage
 	opinions         health.Opinions
 	// stalls is the message about stuck leaders, and empty if there are none.
 	stalls []byte

@@ -38,6 +38,8 @@ type Beacon interface {
 type Heart struct {
 	cfg   *Config
 	table *lease.Table
+	// odometer never changes. The Heart reads it for itself, since leases are renewed for a while after the Core has stuck.
+	odometer *elapsed.Odometer
 	// heardRoster takes the roster's version from a heartbeat, before that can renew any lease.
 	heardRoster func(now mono.Time, version uint64)
 	echoes      health.Echoes
@@ -137,7 +139,8 @@ func (h *Heart) send(to quorum.NodeID, b lease.Beat) {
 	note.Hoard, _ = h.hoard.Load().(room.Hoard)
 	note.Short = note.Headroom < health.ShortBelow
 	h.buf = codec.AppendUint(b.Append(append(h.buf[:0], tagBeat)), h.said.roster)
-	h.buf = note.Append(codec.AppendInt(h.buf, h.said.mileage))
+	_, awake := h.cfg.Clock.Awake()
+	h.buf = note.Append(codec.AppendInt(h.buf, h.odometer.At(awake)))
 	if len(h.said.stalls) > 0 {
 		h.buf = appendUrgent(h.buf, h.said.stalls)
 	}

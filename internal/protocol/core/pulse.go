@@ -20,7 +20,7 @@ type pulse struct {
 }
 
 func newPulse(c *Core, period time.Duration) pulse {
-	h := &Heart{cfg: &c.cfg, table: lease.New(c.cfg.Boot, period), echoes: health.NewEchoes(period),
+	h := &Heart{cfg: &c.cfg, odometer: &c.Odometer.Odometer, table: lease.New(c.cfg.Boot, period), echoes: health.NewEchoes(period),
 		heardRoster: func(now mono.Time, version uint64) { c.wall.HeardRoster(now, version, c.Confirmed()) }}
 	h.desk.publish(h.table.Snapshot())
 	return pulse{core: c, heart: h, regroup: true}
@@ -61,7 +61,6 @@ func (p *pulse) tell() {
 		b.neighbours = p.neighbours()
 	}
 	b.health, b.roster, b.opinions, b.stalls = c.env.Health, c.wall.RosterVersion(), c.monitor.judge.Opinions(), c.monitor.stalls()
-	b.mileage = c.env.Mileage
 	p.heart.desk.post(*b)
 }
 

@@ -20,7 +20,15 @@ The machine's oscillator outlives the process. So each batch now saves a *waypoi
 
 The record is new, so it is written only from cluster version 2 on. It adds about 25 bytes and two readings of the clocks to each sync.
 
-Five real nodes were killed for 3 s under a hold of 12 s. It ended 3.84 s late with 0.3.0, and under 7 ms late now. Seed 473 passes, with its check unchanged. The scripts are in `lab/sim/waypoint_test.go`, and the planted bugs are `restart-stops-the-odometer`, `odometer-trusts-another-boot` and `odometer-trusts-a-clone`. A simulated reboot now puts the oscillator an hour ahead, so that every seed notices if it is trusted.
+Five real nodes were killed for 3 s under a hold of 12 s. It ended 3.84 s late with 0.3.0, and under 7 ms late now. Seed 473 passed with its check unchanged. The scripts are in `lab/sim/waypoint_test.go`, and the planted bugs are `restart-stops-the-odometer`, `odometer-trusts-another-boot` and `odometer-trusts-a-clone`. A simulated reboot now puts the oscillator an hour ahead, so that every seed notices if it is trusted.
+
+## Fresh seeds
+
+Six of 33,000 fresh seeds of `TestSeeds` had failed with "late expiry". The fix above cured three.
+
+One was another bug (seed 199822099). A heartbeat carries its node's mileage, so that followers can [make up for writes that had queued](elapsed-clock.md#writes-that-queue). But that was the mileage of the Core's last tick. A leader's Core stuck, its heartbeats kept its lease, and its last write arrived 1.7 s late, so all of that was lost. The Heart now reads the odometer itself. `TestALeaderThatHasStuckMakesAHoldNoLater` shows it.
+
+In the other two (199791509 and 199811518) a node saved nothing for seconds, because its disk or its Core was stuck, and then its machine rebooted. That cannot be fixed, so the check was wrong to forbid it. It had allowed a second whenever the new leader had restarted. It now allows that second, and the time for which the disk was behind, but only for a node that could not use its waypoint, and that leads or had the newest data. A plain restart gets nothing.
 
 ## What no design can fix
 

@@ -159,6 +159,7 @@ func (c *caller) send(op *commandOp, deadline time.Duration, done func(kv.Outcom
 	req := &kv.Request{Op: op, Slot: slot.Of(op.call.Args[1]), Pass: pass, StartBy: sent.Add(window), Incarnation: n.bootID, Finish: answer}
 	if lag, lost := w.carry(link, requestsLost); !lost {
 		n.later(lag+w.upTo(w.latency), func() {
+			w.market.noteArrival(op.call.Args)
 			w.tx.MayPass, w.tx.Arrived, w.tx.Pass = w.chance(0.5), sent, pass
 			if n.core.Read(id, &w.tx, op) {
 				answer(kv.Done, 0)

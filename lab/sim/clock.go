@@ -35,6 +35,7 @@ type clock struct {
 	// reboots counts the machine's. Its oscillator is ahead by shift.
 	reboots uint64
 	shift   time.Duration
+	saving  saving
 	// interrupt, if set, happens once, between the next reading of the clock and its use.
 	interrupt func()
 }

@@ -35,12 +35,13 @@ type timekeeping struct {
 	// lost is all the time that changes of leader, and their suspends, have cost the clock.
 	lost   time.Duration
 	losses []loss
-	// boots has each node's as of the start of epoch.
-	boots map[quorum.NodeID]quorum.Boot
+	// blanks has those of the nodes that have started since epoch did.
+	blanks []blank
 	// marked has the times in which some key had a mark, and so could not end. The last may be open.
 	marked []history.Outage
-	// servedAt is when that leader last served, in generation. Timed is set if it then had durations.
+	// servedAt is when that leader last served, in generation, with servedMark committed. Timed is set if it then had durations.
 	servedAt   time.Duration
+	servedMark ensemble.Mark
 	generation uint32
 	timed      bool
 }
@@ -104,17 +105,14 @@ func (w *world) noteLag(leader *node, l *ledger) {
 	if epoch != l.epoch {
 		lost = max(lag-l.lag, 0)
 		w.checkLoss(leader, l, lost)
-		l.boots = map[quorum.NodeID]quorum.Boot{}
-		for _, n := range w.nodes {
-			l.boots[n.id] = n.bootID
-		}
+		l.blanks = nil
 	}
 	l.noteMarks(w.now, leader.peer(l.id))
 	if lost != 0 {
 		l.lost, l.losses = l.lost+lost, append(l.losses, loss{w.now, lost})
 	}
 	l.servedAt, l.generation, l.timed = w.now, leader.peer(l.id).View.Generation, leader.peer(l.id).Keys.HasDurations()
-	l.epoch, l.lag, l.stood = epoch, lag, leader.clock.stood()
+	l.epoch, l.lag, l.stood, l.servedMark = epoch, lag, leader.clock.stood(), leader.peer(l.id).Committed()
 }
 
 // longest returns how long a duration lasts on the slowest oscillator, if the leader stays.

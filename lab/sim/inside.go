@@ -19,6 +19,7 @@ import (
 func (w *world) checkStep(n *node) {
 	w.checkMeta(n)
 	w.checkSupport(n)
+	n.clock.saving.noteStep(n)
 	for _, l := range w.ledgers {
 		p, known := n.peer(l.id), &n.peers[l.id+1]
 		if p == nil {
@@ -237,6 +238,7 @@ func (w *world) checkPart(n *node, m *ensemble.Message) {
 
 // noteSync follows every batch that reaches a disk.
 func (w *world) noteSync(n *node, b *batch) {
+	n.clock.saving.noteSync()
 	for _, l := range w.ledgers {
 		known, s, reached := &n.peers[l.id+1], b.peers[l.id+1], b.reached[l.id+1]
 		if known.promised.Less(s.promised) {
@@ -256,6 +258,7 @@ func (w *world) noteSync(n *node, b *batch) {
 func (w *world) checkBoot(n *node) {
 	w.checkMeta(n)
 	w.checkToken(n)
+	n.clock.saving.noteBoot(n)
 	w.require(n.disk.keepsOwnRecords(), "not durable: the snapshot of %v has left out one of the node's own records", n)
 	for _, l := range w.ledgers {
 		want, got := n.disk.peer(l.id), standingOf(n.peer(l.id))

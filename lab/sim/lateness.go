@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/lab/history"
 )
@@ -24,15 +25,56 @@ func (t *timekeeping) lostBetween(from, to time.Duration) (sum time.Duration) {
 	return sum
 }
 
+// A blank is running time that a node's disk does not show, and that it could not work out when it started with a mark.
+type blank struct {
+	node   *node
+	mark   ensemble.Mark
+	length time.Duration
+}
+
+// saving is how well a node's disk has kept up with it.
+type saving struct {
+	// As of its last step, at ranAt, the disk had all that it had wanted saved by caughtUpAt.
+	ranAt, caughtUpAt, syncBeganAt time.Duration
+	oscillator                     elapsed.Oscillator
+}
+
+func (s *saving) noteStep(n *node) {
+	switch s.ranAt = n.w.now; {
+	case n.inSync || n.jammed:
+	case n.needsSync():
+		s.syncBeganAt = s.ranAt
+	default:
+		s.caughtUpAt = s.ranAt
+	}
+}
+
+func (s *saving) noteSync() { s.caughtUpAt = s.syncBeganAt }
+
+// noteBoot excuses nothing if only the process has restarted, unless its system clock may have been set or its cluster is not yet upgraded.
+func (s *saving) noteBoot(n *node) {
+	w := n.w
+	for _, l := range w.ledgers {
+		if p := n.peer(l.id); p != nil && (s.oscillator != n.clock.name() || w.anyTime || w.misleads || w.upgrading) {
+			// An idle node saves its odometer only once a second.
+			l.blanks = append(l.blanks, blank{n, p.Mark, time.Second + s.ranAt - s.caughtUpAt})
+		}
+	}
+	*s = saving{w.now, w.now, w.now, n.clock.name()}
+}
+
 // checkLoss checks what a change of leader has cost the clock. Every other check excuses that much, however much it is.
 func (w *world) checkLoss(leader *node, l *ledger, lost time.Duration) {
 	if !l.timed || !leader.peer(l.id).Keys.HasDurations() || leader.peer(l.id).View.Generation != l.generation {
 		return
 	}
-	allowed := w.now - l.servedAt + w.lease
-	if l.boots[leader.id] != leader.bootID {
-		allowed += time.Second // An idle node saves its odometer no more often.
+	var unknowable time.Duration
+	for _, b := range l.blanks {
+		if b.node == leader || !b.mark.Less(l.servedMark) {
+			unknowable = max(unknowable, b.length)
+		}
 	}
+	allowed := w.now - l.servedAt + w.lease + unknowable
 	w.require(lost <= allowed, "late expiry: the election of %v costs the timers of ensemble %d %v, and may cost %v", leader, l.id, lost, allowed)
 }
 

@@ -4,9 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/lab/history"
 	"github.com/brightgate/tutti/lab/workload"
@@ -203,6 +207,19 @@ func (m *market) demandSettling(allowed time.Duration) {
 		}
 	}
 	m.markedSince = marked
+}
+
+// noteArrival starts a part's time afresh when its renewal reaches a node, if clients' links are slow. A sound
+// coordinator can then take several leases for a step. On any other link, roundTrips covers all that it may take.
+func (m *market) noteArrival(args [][]byte) {
+	if m == nil || string(args[0]) != basket.CheckCommand || !slices.ContainsFunc(m.w.nodes, func(n *node) bool { return n.clientLink == slowLink }) {
+		return
+	}
+	r := codec.NewReader(args[2])
+	part := basket.ReadPart(&r)
+	if errand, _ := part.Errand(); errand == basket.Renew {
+		maps.DeleteFunc(m.markedSince, func(name string, _ time.Duration) bool { return strings.HasSuffix(name, string(part.Name())) })
+	}
 }
 
 // settlesWithin is the second in which abandoned marks must go, and more where leases are long or messages slow.

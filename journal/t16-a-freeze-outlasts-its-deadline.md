@@ -12,3 +12,10 @@
 **The test.** The long outage now always outlasts the deadline, so it is stricter than it was. With the deadline in its old place, it fails with the same two lines.
 
 **The cost.** None.
+
+## Looking for others
+
+We then ran all of `.ci/run` beside a load of 140 on 32 cores, and read every failure.
+
+- `TestAUsersLifeFromAddToRestore` expected a refusal to be a watch's first event. Progress comes by a timer, and came first. The test now passes over those events.
+- Two tests of backups could not found their clusters of 256 ensembles within two minutes, under the race detector. That looks like [a storm of elections](s19-long-rounds-of-ticks.md), which is a known issue. The tests are unchanged, but their lane now has three cores for each cluster, where it had two.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -64,7 +65,10 @@ func (c *Client) acceptCluster(ctx context.Context) error {
 		return nil
 	}
 	var is identity
-	if err := c.caller.Call(ctx, c.addrs[0].HTTP(), identityPath, nil, &is); err != nil {
+	err := c.caller.Call(ctx, c.addrs[0].HTTP(), identityPath, nil, &is)
+	if answer, ok := errors.AsType[*rpc.Error](err); ok && answer.Code == http.StatusForbidden {
+		return nil // This user is refused every call, and the one that follows says better why.
+	} else if err != nil {
 		return err
 	}
 	if err := c.AcceptName(is.Cluster); err != nil {

@@ -104,9 +104,11 @@ func TestAUsersLifeFromAddToRestore(t *testing.T) {
 	admin.Close()
 	direct, err := s.dial("shop", password)
 	devtest.Must(t, err)
-	for _, err := range direct.Watch(ctx, "") {
-		wantError(t, err, "NOPERM")
-		break
+	for event, err := range direct.Watch(ctx, "") {
+		if err != nil || event.Kind != client.Progress { // That comes by a timer, and so may be first.
+			wantError(t, err, "NOPERM")
+			break
+		}
 	}
 	g, err := s.AddGateway(ctx)
 	devtest.Must(t, err)

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -99,7 +100,10 @@ func TestAMigrationSurvivesAPowerCutAtEveryStep(t *testing.T) {
 			wantConverted(t, after, want)
 		}
 		tearing := &tearingDisk{MemFS: disk, t: t, random: rand.New(rand.NewPCG(1, 2)), unsynced: map[string][]int{}, onCut: check}
+		var inTurn sync.Mutex // The log and its echo are written side by side.
 		s := mustOpen(t, beforeWrites(tearing, func(errorfs.Op) {
+			inTurn.Lock()
+			defer inTurn.Unlock()
 			cuts++
 			check(crash(disk, cuts%3*50, uint64(cuts)))
 		}))

@@ -75,7 +75,7 @@ func (c *conn) afterReply() {
 	}
 	// A node would let a crowd of pipelines start more than it can commit in time. The Go client has a limit of its own, and
 	// shares a connection among callers, who must not wait for each other's ensembles.
-	congested := c.started >= shortPipeline && c.server.Gateway == nil && !c.smart && c.budget.member.Congested()
+	congested := c.started >= shortPipeline && !c.smart && c.budget.member.Congested()
 	if c.replyLoan > 0 || c.replyFirst || congested {
 		c.replyFirst = false
 		c.settle()

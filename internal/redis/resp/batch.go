@@ -73,13 +73,15 @@ func (c *conn) afterReply() {
 	if c.queued {
 		c.started++
 	}
-	// A node would let a crowd of pipelines start more than it can commit in time. The Go client has a limit of its own, and
+	// Otherwise a crowd of pipelines would start more than can be committed in time. The Go client has a limit of its own, and
 	// shares a connection among callers, who must not wait for each other's ensembles.
 	congested := c.started >= shortPipeline && !c.smart && c.budget.member.Congested()
-	if c.replyLoan > 0 || c.replyFirst || congested {
+	if c.replyLoan > 0 || c.replyFirst || congested && c.server.Gateway == nil {
 		c.replyFirst = false
 		c.settle()
 		c.budget.cover(&c.replyLoan, 0)
+	} else if congested && c.forwarder.writes {
+		c.forwarder.pace()
 	} else if c.out.Len() >= batchOutput {
 		c.breakBatch()
 	}

@@ -268,6 +268,8 @@ type forwarder struct {
 	// received is when input was last read, and overdue is set, on any goroutine, if a request has failed since.
 	received time.Time
 	overdue  atomic.Bool
+	// pacedUntil is when pace last returned.
+	pacedUntil time.Time
 	// readUses backs the Uses of a Pipelined.
 	readUses [2]admission.Use
 }
@@ -439,11 +441,23 @@ func (g *forwarder) countWrites(commands int) {
 	b.member.CountReads(commands)
 }
 
+// longestPace keeps a slot that is down, or a caller that is slow to read, from stopping the rest of a pipeline.
+const longestPace = 400 * time.Millisecond
+
+// pace lets the commands so far be answered before more are taken in.
+func (g *forwarder) pace() {
+	betweenBatches(g.conn, func() { g.conn.replies.settleWithin(longestPace) })
+	g.pacedUntil = g.conn.arrived
+}
+
 // arrival returns when the command in hand counts as having arrived. Waiting for earlier commands
 // starts its clock afresh, unless one of them failed: a pipeline must not take timeout after timeout.
 // Waiting in the gateway's own queues does not.
 func (g *forwarder) arrival() time.Time {
 	if g.overdue.Load() {
+		if g.pacedUntil.After(g.received) {
+			return g.pacedUntil
+		}
 		return g.received
 	}
 	c := g.conn

@@ -202,6 +202,22 @@ func (r *replies) settle() {
 	}
 }
 
+// settleWithin is settle for at most some time.
+func (r *replies) settleWithin(d time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	over := false
+	defer time.AfterFunc(d, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		over = true
+		r.drained.Broadcast()
+	}).Stop()
+	for r.backlog > 0 && !over {
+		r.drained.Wait()
+	}
+}
+
 func (r *replies) add(out *wire.Output) {
 	switch {
 	case out.Len() == 0:

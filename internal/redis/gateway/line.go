@@ -371,6 +371,9 @@ func (l *line) gotReplies(replies [][]byte) {
 		if l.costly && over > 0 {
 			// A node may serve only a few commands of each such run, and each answer renews the time of the rest.
 			l.caller.gateway.recall(l.waiting[:len(replies)-over]...)
+			if wire.Judge(replies[over]) == wire.Passing {
+				l.caller.noteCutShort()
+			}
 		}
 		if refusal := wire.ParseError(replies[over]); refusal.Verdict() == wire.Cramped {
 			l.makeRoom(refusal)

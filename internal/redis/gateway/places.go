@@ -79,6 +79,12 @@ func (c *caller) noteCost(cost time.Duration) {
 	c.lately.Store(max((3*lately+int64(cost))/4, 1))
 }
 
+// noteCutShort is for a run that a node had no time to finish. That may have cost little only because it spent its time on
+// conflicts with the others. Few such runs then get as much done as many, and each ends far sooner.
+func (c *caller) noteCutShort() {
+	c.lately.Store(max(c.lately.Load(), int64(mostPlacesOfARun*placeCost)))
+}
+
 // inTurn runs ask once one of the gateway's other queues has room, unless ctx ends first.
 // The caller is charged for as long as ask takes.
 func (c *caller) inTurn(ctx context.Context, q *fair.Queue, ask func()) {

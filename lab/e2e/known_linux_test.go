@@ -109,6 +109,7 @@ func holdBesideAFlood(t *testing.T, widths []int, requests func(connection int) 
 }
 
 // The node slows the flood by not reading the gateway's connections, so it cannot refuse what has waited too long.
+// The gateway holds back long pipelines, but takes in four writes of every connection.
 func TestKnownA21AFloodThatIsSlowedBehindAGatewayGetsTimeouts(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "1")
 	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: greedEnsembles})
@@ -138,7 +139,7 @@ func TestKnownA21AFloodThatIsSlowedBehindAGatewayGetsTimeouts(t *testing.T) {
 		}
 	}
 	write(2, c.Nodes()[0].Addr, 16, 1)
-	write(3, gateway.Addr, 500, 50)
+	write(3, gateway.Addr, 6000, 4)
 	callers.Wait()
 	knownbug.Expect(t, "A21", failure)
 }

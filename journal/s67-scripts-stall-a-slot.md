@@ -20,3 +20,20 @@ A later independent test found that those took up to 6 s. A node serves a costly
 | Recall whenever a costly run was served in part, in one run | 1.7 s, with a median of 0.5 s |
 
 So the stall is shorter, but not gone. The guarantees require the wait for the runs under way. The first 32 are passed only if the fence looks while they are recalled. A caller that gives up without hanging up can now have the rest of such a run passed, like any unsent write.
+
+## The last second
+
+[The next fence](fence-without-patience.md) waits for no unsent write by which a connection loads a key. The longest read still took 1.0 s, with a median of 0.7 s.
+
+**A wrong guess.** I took the runs to be too long, and sized each by what its caller's last commands had cost. The medians stayed at 0.67 and 0.73 s, so that was dropped. A trace then showed that a node served only two to four scripts of a run anyway.
+
+**The cause.** A run that spends its 50 ms behind other scripts of its slot reports a cost of about 2 ms. So all 50 got places at once. Most ended within 0.1 s, but the unluckiest took up to 0.8 s, and a read waits for them all.
+
+**The fix.** After a node has cut a caller's run short, its next takes as many places as any run may. Then about five are under way at a node.
+
+| 50 connections with 100 scripts each, in two runs | Before | After |
+|---|---|---|
+| Median read of their key | 0.67 to 0.73 s | 0.04 s |
+| Longest read | 1.0 s | 0.13 s |
+
+**The cost.** Those pipelines took 5.8 and 6.6 s, against 5.5 and 4.6 s before, and 5.6 and 6.3 s with 0.3.0. Two hundred pipelines of trivial scripts on one key fell by a fifth. `gateway.TestAReadDoesNotWaitForTheRestOfACostlyRunToBeSentAgain` fails without the fix.

@@ -196,7 +196,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S64](s64-old-gateways-in-the-queue.md) | an old gateway's baskets blocked each other in the queue |
 | [S65](s65-confirms-at-a-sold-out-pool.md) | confirms starved at a sold-out pool (open for takes) |
 | [S66](s66-steady-reader.md) | a caller that read steadily was refused |
-| [S67](s67-scripts-stall-a-slot.md) | one client's scripts stopped a sale in their slot (partly open) |
+| [S67](s67-scripts-stall-a-slot.md) | one client's scripts stalled a slot at a gateway |
 | [S68](s68-dead-ensemble-at-the-fence.md) | a dead ensemble stalled sound slots at a gateway |
 | [S69](s69-placing-on-slow-disks.md) | one subscriber stopped sales on very slow disks |
 | [S75](s75-wide-writes.md) | wide writes froze a gateway |
@@ -204,6 +204,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S77](s77-stuck-leaders-in-overload.md) | a leader that could not commit stayed throughout an overload |
 | [S78](s78-surveys-at-the-fence.md) | a bulk load had `SCAN` and `DBSIZE` refused |
 | [S79](s79-new-leader-holds-dates.md) | a new leader held dates back for a stuck mark |
+| [S80, A21](s80-bulk-loads-at-a-gateway.md) | a gateway took in more writes than it could finish (A21 is partly open) |
 | [S81](s81-abandoned-waits.md) | a wait whose caller had gone read its key without a pause |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |

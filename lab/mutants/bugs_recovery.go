@@ -42,8 +42,8 @@ var recoveryBugs = []mutant{
 		[]edit{{"protocol/kv", "return e.form() == commitForm && e.Version < FirstSeq(generation)", "return false"}}},
 	{"founders-stay-unsealed", "a founder of the root passes for one that was never sealed, long after it has been",
 		[]edit{{"protocol/core", "v.Unsealed != 0 && !v.Changing()", "false"}}},
-	{"long-lists-keep-their-leavers", "a node can never leave a list that has kept more copies than usual",
-		[]edit{{"protocol/root", "refillLongLists(d.State, f, lists)", ""}}},
+	{"long-lists-stay-long", "a list that has kept more copies than usual keeps them for good",
+		[]edit{{"protocol/root", "lists = f.Shorten(lists)", ""}}},
 	{"old-generation-seals", "a leader whose data has been given up puts its keys on the peers of the new generation",
 		[]edit{{"protocol/ensemble", " || view < p.View.Origin():", ":"}, epochsGoOn}},
 }

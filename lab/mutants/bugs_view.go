@@ -27,7 +27,7 @@ var viewBugs = []mutant{
 	{"install-without-added", "a view is installed before every added peer has it (F11)",
 		[]edit{{"protocol/quorum", "&& r.added&^proven == 0", ""}}},
 	{"joint-without-learning", "a joint view begins while its new peer is empty (F12)",
-		[]edit{{"protocol/root", "e.View.AddLearners(best)", "e.View.Begin(best)"}}},
+		[]edit{{"protocol/root", "e.View.AddLearners(next)", "e.View.Begin(next)"}}},
 	{"learner-is-waited-for", "a learning view needs a majority of its new list too",
 		[]edit{{"protocol/quorum", "if v.Joint() && v.New.Has(id) {", "if v.New.Has(id) {"}}},
 	{"learner-stands-in", "a learning view goes by its new list",

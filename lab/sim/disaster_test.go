@@ -75,9 +75,12 @@ func TestALeaderWhoseDataWasGivenUpSealsNobody(t *testing.T) {
 	})
 }
 
-func TestAListThatKeptEveryCopyCanStillBeLeft(t *testing.T) {
+func TestAListThatKeptEveryCopyReturnsToItsUsualLength(t *testing.T) {
 	t.Parallel()
-	tell(t, calm(9, 3), (*story).keepEveryCopy)
+	tell(t, calm(9, 3), func(s *story) {
+		s.keepEveryCopy()
+		s.require(len(s.view().Old) == s.peers, "the ensemble is left with %d", s.view())
+	})
 }
 
 // keepEveryCopy gives up data while three peers and an incoming one all have copies, since those that are recorded as lost are running.

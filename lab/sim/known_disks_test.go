@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -59,21 +58,6 @@ func TestKnownL14TwoEarlyDisksPassForNewWhileAFounderIsAway(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "L14", failure)
-}
-
-// Two peers are recorded as lost during a move, and turn out to have their copies.
-func TestKnownR43AListThatKeptEveryCopyStaysTooLong(t *testing.T) {
-	t.Parallel()
-	var failure error
-	tell(t, calm(9, 3), func(s *story) {
-		s.keepEveryCopy()
-		s.order(root.Rebalance(0))
-		s.pass(time.Minute)
-		if peers := len(s.view().Old); peers > s.peers {
-			failure = fmt.Errorf("after a rebalance it has %d peers, and not %d", peers, s.peers)
-		}
-	})
-	knownbug.Expect(t, "R43", failure)
 }
 
 // The request has marked only one of the keys a and d when its home is lost. Nothing shows the operator that a part is missing.

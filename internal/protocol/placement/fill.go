@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // found deals the ensembles out to new copysets, in turn, so that neighbouring slots land
 // on different nodes.
@@ -85,6 +88,21 @@ func (p *planner) vacateLeavers() {
 				break
 			}
 			set = p.apply(move{set: set, from: leaver, count: g.count})
+		}
+	}
+}
+
+// vacateExtraSeats empties the seats by which lists are too long: first those of hosts that are not open,
+// then those in the most crowded zone, and then those of the fullest host.
+func (p *planner) vacateExtraSeats() {
+	for i := 0; i < len(p.sets); i++ {
+		for long := p.sets[i]; len(long.members) > p.peers && len(long.ensembles) > 0; {
+			for set := long; len(set.members) > p.peers; {
+				extra := slices.MaxFunc(set.members, func(a, b *host) int {
+					return cmp.Or(cmp.Compare(a.Role, b.Role), set.inZone(a.zone, nil)-set.inZone(b.zone, nil), a.load-b.load)
+				})
+				set = p.apply(move{set: set, from: extra, count: 1})
+			}
 		}
 	}
 }

@@ -8,7 +8,11 @@
 // Every function is deterministic and leaves its arguments unchanged.
 package placement
 
-import "github.com/brightgate/tutti/internal/protocol/quorum"
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
 
 // Role is what a plan may do with a node.
 type Role uint8
@@ -55,6 +59,16 @@ func (f Fleet) Repair(lists []quorum.List) []quorum.List {
 	p.sparesSlow = true
 	p.vacateLeavers()
 	p.fill()
+	return p.lists(lists)
+}
+
+// Shorten takes out of the lists that are too long the members that are least needed, and changes nothing else.
+func (f Fleet) Shorten(lists []quorum.List) []quorum.List {
+	if !slices.ContainsFunc(lists, func(l quorum.List) bool { return len(l) > f.Peers }) {
+		return lists
+	}
+	p := newPlanner(f, lists, f.zoneLimit(false))
+	p.vacateExtraSeats()
 	return p.lists(lists)
 }
 

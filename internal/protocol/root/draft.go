@@ -84,9 +84,8 @@ func withTarget(e *meta.Ensemble, list quorum.List) *meta.Ensemble {
 	return e
 }
 
-// hasSteps reports whether an ensemble's target can be moved towards. Every step adds a peer, so
-// a list never gets shorter.
-func hasSteps(e *meta.Ensemble) bool { return len(e.Target.Without(e.View.Old...)) > 0 }
+// hasSteps reports whether an ensemble has a target that it has yet to reach.
+func hasSteps(e *meta.Ensemble) bool { return len(e.Target) > 0 && !e.Target.Same(e.View.Old) }
 
 // destination returns the list that an ensemble will have when the plan is done.
 func destination(e *meta.Ensemble) quorum.List {

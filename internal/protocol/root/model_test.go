@@ -175,6 +175,9 @@ func (m *model) fault(old, e *meta.Ensemble) string {
 	case was.Learning && is.Joint():
 		reported := m.installed[meta.Lead{Ensemble: e.ID, Installed: was.Version}]
 		return unless(is.Old.Same(was.Old) && is.New.Same(was.New) && reported, "a joint view began before its learner was ready")
+	case !was.Changing() && len(is.New) < len(is.Old):
+		return unless(is.Old.Same(was.Old) && len(is.New.Without(is.Old...)) <= 1 && len(is.New) == m.s.Cluster.Peers,
+			"a step shortens a list to another length than the usual one, or adds several peers")
 	case !was.Changing():
 		return unless(is.Old.Same(was.Old) && len(is.New.Without(is.Old...)) == 1 && len(is.Old.Without(is.New...)) <= 1,
 			"a step does not add one peer and drop at most one")

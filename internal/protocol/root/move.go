@@ -263,7 +263,6 @@ func (m *mover) mostlyRunning(list quorum.List) bool {
 // onCourse reports whether a change of view is a step towards the ensemble's target.
 func onCourse(e *meta.Ensemble) bool {
 	added, dropped := e.View.New.Without(e.View.Old...), e.View.Old.Without(e.View.New...)
-	// No later step could make the list shorter again.
 	overshoots := len(added) > len(dropped) && len(e.View.New) > len(e.Target)
 	return !overshoots && len(added.Without(e.Target...)) == 0 && !slices.ContainsFunc(dropped, e.Target.Has)
 }
@@ -291,11 +290,27 @@ func (m *mover) rescueRoot(e *meta.Ensemble, h *health) bool {
 
 // begin starts the best step that an ensemble can take now, if there is one.
 func (m *mover) begin(e *meta.Ensemble) {
+	next := m.bestStep(e)
+	if next == nil {
+		return
+	}
+	e = clone(e)
+	e.View = e.View.AddLearners(next)
+	m.count(e.View)
+	m.prefer(e)
+	m.changed = append(m.changed, e)
+}
+
+// bestStep returns the next list, or nil if no step is viable. A step adds at most one peer, and only the last makes the list shorter.
+func (m *mover) bestStep(e *meta.Ensemble) (best quorum.List) {
 	old := e.View.Old
-	var best quorum.List
+	ins := e.Target.Without(old...)
+	if len(ins) == 0 && m.viable(old, e.Target, m.listen) {
+		return e.Target
+	}
 	bestPrice := 0
-	for _, in := range e.Target {
-		if old.Has(in) || m.incoming[in] >= maxIncoming && e.ID != quorum.Root {
+	for _, in := range ins {
+		if m.incoming[in] >= maxIncoming && e.ID != quorum.Root {
 			continue
 		}
 		outs := old.Without(e.Target...)
@@ -304,19 +319,15 @@ func (m *mover) begin(e *meta.Ensemble) {
 		}
 		for _, out := range outs {
 			next := append(old.Without(out), in)
+			if len(ins) == 1 && len(e.Target) < len(old) {
+				next = e.Target
+			}
 			if price := m.price(e, next, out); m.viable(old, next, m.listen) && (best == nil || price < bestPrice) {
 				best, bestPrice = next, price
 			}
 		}
 	}
-	if best == nil {
-		return
-	}
-	e = clone(e)
-	e.View = e.View.AddLearners(best)
-	m.count(e.View)
-	m.prefer(e)
-	m.changed = append(m.changed, e)
+	return best
 }
 
 // price orders the steps towards a target: replace the dead first, then keep zones apart,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/placement"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -108,6 +109,10 @@ func (r *Root) plan(d *draft) {
 	for i := range lists {
 		lists[i] = fix.list(d.Ensemble(quorum.EnsembleID(i)))
 	}
+	if d.Cluster.Required >= compat.Second {
+		// A list may have kept every copy after a loss. A leader of release 0.3 would take no step towards a shorter one.
+		lists = f.Shorten(lists)
+	}
 	resumes := r.interrupted.update(r.now, d.State, &r.health, fix.missed)
 	switch {
 	case fix.unbalanced || resumes:
@@ -115,21 +120,9 @@ func (r *Root) plan(d *draft) {
 	case fix.repairable:
 		lists = f.Repair(lists)
 	}
-	refillLongLists(d.State, f, lists)
 	fix.keepFoundingListsWhole(r.now, lists)
 	d.put(retarget(d.State, rootList, lists)...)
 	r.mustEven = r.mustEven || fix.leaderLeaving
-}
-
-// refillLongLists finds successors for those that leave a list which is longer than usual, because it has kept every copy
-// after a loss. No move makes a list shorter, so they could otherwise never leave.
-func refillLongLists(s *meta.State, f placement.Fleet, lists []quorum.List) {
-	for i, planned := range lists {
-		v := s.Ensemble(quorum.EnsembleID(i)).View
-		if f.Peers = len(v.Old); v.Generation != s.Cluster.Generation && f.Peers > max(s.Cluster.Peers, len(planned)) {
-			lists[i] = f.Repair([]quorum.List{planned})[0]
-		}
-	}
 }
 
 // keepFoundingListsWhole gives missing founders back the places that no other node has taken. Their ensembles then

@@ -39,7 +39,8 @@ type Load struct {
 	PlannedPeers   int             `json:"planned_peers"`
 	Leaders        int             `json:"leaders"`
 	PlannedLeaders int             `json:"planned_leaders"`
-	// Down and Awaited are as in meta.Node.
+	// Aside, Down and Awaited are as in meta.Node.
+	Aside   bool `json:"set_aside,omitzero"`
 	Down    bool `json:"down,omitzero"`
 	Awaited bool `json:"awaited,omitzero"`
 	// InRoot says that the node is also a peer of the root.
@@ -68,7 +69,7 @@ func planOf(state *meta.State, s root.Summary) *Plan {
 		p.Nodes = append(p.Nodes, Load{
 			Name: l.Node.Name, ID: l.Node.ID.String(), Addr: address.Of(l.Node), State: l.Node.State.String(),
 			Peers: l.Peers, PlannedPeers: l.PlannedPeers, Leaders: l.Leaders, PlannedLeaders: l.PlannedLeaders,
-			Down: l.Node.Down, Awaited: l.Node.Awaited, InRoot: state.Ensemble(quorum.Root).View.Has(l.Node.ID),
+			Aside: l.Node.Aside, Down: l.Node.Down, Awaited: l.Node.Awaited, InRoot: state.Ensemble(quorum.Root).View.Has(l.Node.ID),
 		})
 	}
 	return p

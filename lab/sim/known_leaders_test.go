@@ -8,10 +8,8 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
-	"github.com/brightgate/tutti/internal/protocol/root"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
@@ -160,35 +158,6 @@ func TestKnownA8OverloadSetsASoundNodeAside(t *testing.T) {
 		s.sitOutProbations()
 	})
 	knownbug.Expect(t, "A8", failure)
-}
-
-// A rebalance is to end even, so it does not spare the node.
-func TestKnownA14ARebalanceMovesPeersOntoANodeThatIsSetAside(t *testing.T) {
-	t.Parallel()
-	var failure error
-	tell(t, fleetOf(7, 5, 14), func(s *story) {
-		s.settle()
-		slow := s.nodes[0]
-		for id := range quorum.EnsembleID(7) {
-			if list := s.latest.Ensemble(id).View.Old; list.Has(slow.id) {
-				others := s.nodesWhere(func(n *node) bool { return n != slow && list.Has(n.id) })
-				s.move(id, append(others, s.anyNode(func(n *node) bool { return !list.Has(n.id) }))...)
-			}
-		}
-		s.settle()
-		lags["late sends"](slow)
-		s.require(s.sell(10*time.Second, slow.isAside), "the story needs the node to be set aside")
-		s.sell(5*time.Second, notYet)
-		before := s.peersOn(slow)
-		s.order(root.Rebalance(0))
-		s.require(s.sell(time.Minute, func() bool { return root.Plan(s.latest).Done() }), "the rebalance does not end")
-		s.require(slow.isAside(), "the story needs the node to stay set aside")
-		if gained := s.peersOn(slow) - before; gained > 0 {
-			failure = fmt.Errorf("a rebalance gave it %d more peers", gained)
-		}
-		s.recoverAndAudit()
-	})
-	knownbug.Expect(t, "A14", failure)
 }
 
 // Links lag for a while, which pauses the probes. Soon after they have healed, the leader gets stuck.

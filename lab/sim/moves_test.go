@@ -573,3 +573,30 @@ func TestLostNodesThatOnlyTheRootsLeaderCannotHearGiveUpTheirPeers(t *testing.T)
 		s.require(s.within(30*time.Second, func() bool { return !slices.ContainsFunc(lost, holds) }), "the ensemble stays on the lost nodes")
 	})
 }
+
+func TestARebalanceGivesANodeThatIsSetAsideItsShareOnlyWhenItIsBack(t *testing.T) {
+	t.Parallel()
+	tell(t, fleetOf(7, 5, 14), func(s *story) {
+		s.settle()
+		slow := s.nodes[0]
+		for id := range quorum.EnsembleID(7) {
+			if list := s.latest.Ensemble(id).View.Old; list.Has(slow.id) {
+				others := s.nodesWhere(func(n *node) bool { return n != slow && list.Has(n.id) })
+				s.move(id, append(others, s.anyNode(func(n *node) bool { return !list.Has(n.id) }))...)
+			}
+		}
+		s.settle()
+		lags["late sends"](slow)
+		s.require(s.sell(10*time.Second, slow.isAside), "the story needs the node to be set aside")
+		s.sell(5*time.Second, notYet)
+		before := s.peersOn(slow)
+		s.order(root.Rebalance(0))
+		s.require(s.sell(time.Minute, func() bool { return root.Plan(s.latest).Done() }), "the rebalance does not end")
+		s.require(slow.isAside(), "the story needs the node to stay set aside")
+		s.require(s.peersOn(slow) == before, "a rebalance gave it %d more peers", s.peersOn(slow)-before)
+		slow.limp = limp{}
+		even := func() bool { return root.Plan(s.latest).Done() && s.peersOn(slow) >= 10 }
+		s.require(s.sell(2*time.Minute, even), "it is well again, and has %d of its 10 peers", s.peersOn(slow))
+		s.recoverAndAudit()
+	})
+}

@@ -100,7 +100,7 @@ func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, follow bo
 	if err != nil {
 		return err
 	}
-	if plan.Done && plan.Handovers == 0 {
+	if plan.Done && plan.Handovers == 0 && !slices.ContainsFunc(plan.Nodes, spared) {
 		if err := heldBack(plan); err != nil {
 			return err
 		}
@@ -108,6 +108,7 @@ func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, follow bo
 		return nil
 	}
 	o.printPlan(plan)
+	o.mentionSpared(plan)
 	switch {
 	case dryRun:
 		o.say("This was a dry run: nothing has changed.")

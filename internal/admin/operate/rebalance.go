@@ -46,6 +46,20 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 		if err != nil {
 			return err
 		}
+		if slices.ContainsFunc(slices.Concat(plan.Nodes, end.Nodes), spared) {
+			if end, err = o.awaitSpared(ctx, plan, end); err != nil {
+				return err
+			}
+			if end.Ordered != plan.Ordered {
+				o.say("Ended, because another order was given meanwhile. Once all is well, to even it out: tutti rebalance")
+				return nil
+			}
+			// The root plans the rest by itself, unless the first moves took so long that it has stopped waiting.
+			if plan, err = o.planAgain(ctx, end); err != nil {
+				return err
+			}
+			continue
+		}
 		if err := heldBack(end); err != nil && end.Ordered == plan.Ordered {
 			return err
 		}
@@ -62,7 +76,7 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 			if try < rebalanceTries {
 				end = o.awaitReturn(ctx, awaited, plan.Ordered)
 			}
-			if try == rebalanceTries || end == nil {
+			if try >= rebalanceTries || end == nil {
 				return fmt.Errorf("the cluster is not even: %s; once every node is up, run this again", why)
 			}
 		}
@@ -73,11 +87,54 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 			}
 			return err
 		}
-		if plan, err = o.do(ctx, admin.Command{Verb: admin.Rebalance, Count: end.MaxMoves}); err != nil {
+		if plan, err = o.planAgain(ctx, end); err != nil {
 			return err
 		}
+	}
+}
+
+func (o Operator) planAgain(ctx context.Context, last *admin.Plan) (*admin.Plan, error) {
+	plan, err := o.do(ctx, admin.Command{Verb: admin.Rebalance, Count: last.MaxMoves})
+	if err == nil {
 		o.printPlan(plan)
 	}
+	return plan, err
+}
+
+// spared reports whether a node is to get peers once it is no longer set aside.
+func spared(l admin.Load) bool {
+	return l.Awaited && l.Aside && !l.Down && l.State == meta.Active.String()
+}
+
+func (o Operator) mentionSpared(plan *admin.Plan) {
+	for _, l := range plan.Nodes {
+		if spared(l) {
+			o.say("%s is set aside, so it gets its share only if it is well again within ten minutes; tutti status says why.", l.Name)
+		}
+	}
+}
+
+// awaitSpared returns the plan once the nodes that were spared at the start of a rebalance or at its end are back,
+// or an operator has given another order.
+func (o Operator) awaitSpared(ctx context.Context, start, end *admin.Plan) (*admin.Plan, error) {
+	awaited := map[string]bool{}
+	for _, l := range slices.Concat(start.Nodes, end.Nodes) {
+		awaited[l.ID] = awaited[l.ID] || spared(l)
+	}
+	var sick []string
+	end, err := o.follow(ctx, end, "nodes that are set aside", probationTimeout, func(p *admin.Plan) (int, error) {
+		sick = nil
+		for _, l := range p.Nodes {
+			if awaited[l.ID] && (l.Aside || l.Down) && l.State == meta.Active.String() && p.Ordered == start.Ordered {
+				sick = append(sick, l.Name)
+			}
+		}
+		return len(sick), nil
+	})
+	if err == nil && len(sick) > 0 {
+		err = fmt.Errorf("the cluster is not even: no peers move onto %s while set aside or down; mend what \"tutti status\" names, and run this again", someOf(sick))
+	}
+	return end, err
 }
 
 // heldBack fails if the root is keeping moves back from a node that is up. Those are called off even as they are

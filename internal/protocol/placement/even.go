@@ -110,7 +110,7 @@ func (p *planner) cheapest(givers, takers []*host, give, take quota) move {
 				continue
 			}
 			for _, to := range takers {
-				if wanted := take(to); wanted > 0 && p.fits(set, from, to) {
+				if wanted := take(to); wanted > 0 && !p.awaited(to) && p.fits(set, from, to) {
 					best.offer(move{set, from, to, min(size, wanted)})
 				}
 			}
@@ -161,7 +161,7 @@ func (p *planner) relay(give, take quota, limit int) bool {
 			}
 			for _, to := range hosts {
 				price, old := away-origin.holds(to), chains[to.index]
-				if price > limit || old != nil && old.price <= price || to.Role != Open || !p.fits(set, from, to) || c.crosses(set, to) {
+				if price > limit || old != nil && old.price <= price || to.Role != Open || p.awaited(to) || !p.fits(set, from, to) || c.crosses(set, to) {
 					continue
 				}
 				chains[to.index], queue = &chain{move{set, from, to, count}, c, price}, append(queue, to)

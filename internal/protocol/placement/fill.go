@@ -26,6 +26,8 @@ func (p *planner) found() {
 
 func (p *planner) spared(h *host) bool { return p.sparesSlow && h.Slow }
 
+func (p *planner) awaited(h *host) bool { return p.awaitsSlow && h.Slow }
+
 // emptiest returns the open host outside a copyset that has the least of its share, in whole
 // seats, and, of equals, the least in common with the members. It keeps the zone limit if any
 // host does: a list in too few zones is better than a short one. After that, it spares slow hosts.
@@ -130,7 +132,7 @@ func (p *planner) crowder(set *copyset) *host {
 			worst = h
 		}
 	}
-	if worst == nil || !slices.ContainsFunc(p.open, func(h *host) bool { return p.fits(set, worst, h) }) {
+	if worst == nil || !slices.ContainsFunc(p.open, func(h *host) bool { return !p.awaited(h) && p.fits(set, worst, h) }) {
 		return nil
 	}
 	return worst

@@ -33,7 +33,7 @@ type Node struct {
 	ID   quorum.NodeID
 	Zone string
 	Role Role
-	// Slow makes an open node the last resort of Repair and Spread. Plans that must end even ignore it.
+	// Slow makes an open node the last resort for a seat that must be filled, and Rebalance gives it no other. Found ignores it.
 	Slow bool
 }
 
@@ -72,14 +72,43 @@ func (f Fleet) Shorten(lists []quorum.List) []quorum.List {
 	return p.lists(lists)
 }
 
-// Rebalance is Repair, and also takes majorities out of zones and evens out the open nodes.
+// Rebalance is Repair, and also takes majorities out of zones and evens out the open nodes, as far as
+// that needs no slow one to take a peer.
 func (f Fleet) Rebalance(lists []quorum.List) []quorum.List {
 	p := newPlanner(f, lists, f.zoneLimit(false))
+	p.sparesSlow, p.awaitsSlow = true, true
+	p.rebalance()
+	return p.lists(lists)
+}
+
+// Owed returns the slow nodes to which Rebalance will give peers once they are well.
+func (f Fleet) Owed(lists []quorum.List) (owed quorum.List) {
+	var slow quorum.List
+	for _, n := range f.Nodes {
+		if n.Slow && n.Role == Open {
+			slow = append(slow, n.ID)
+		}
+	}
+	if len(slow) == 0 {
+		return nil
+	}
+	p := newPlanner(f, lists, f.zoneLimit(false))
+	p.rebalance()
+	for i, list := range p.lists(lists) {
+		for _, id := range list.Without(lists[i]...) {
+			if slow.Has(id) && !owed.Has(id) {
+				owed = append(owed, id)
+			}
+		}
+	}
+	return owed
+}
+
+func (p *planner) rebalance() {
 	p.vacateLeavers()
 	p.vacateCrowdedZones()
 	p.fill()
 	p.even()
-	return p.lists(lists)
 }
 
 // Spread repairs one list, which may be empty, and spreads it over as many zones as it can.

@@ -64,6 +64,8 @@ type planner struct {
 	turn  int
 	// sparesSlow is set if slow hosts get only the seats in which no other host fits.
 	sparesSlow bool
+	// awaitsSlow is set if no seat is emptied for their sake either.
+	awaitsSlow bool
 }
 
 func newPlanner(f Fleet, lists []quorum.List, zoneLimit int) *planner {

@@ -200,7 +200,7 @@ func dropTargets(s *meta.State, of func(*meta.Ensemble) bool) []meta.Record {
 
 // Rebalance evens out peers and leaders, with at most maxMoves ensembles changing their
 // views at once; zero picks the default. It starts from where the present plan will end, so
-// repeating it changes nothing but the throttle.
+// repeating it changes nothing but the throttle. A node that is set aside gets its share when it is back.
 func Rebalance(maxMoves int) Command {
 	return func(s *meta.State) ([]meta.Record, error) {
 		if maxMoves < 0 || maxMoves > slot.Count {
@@ -217,16 +217,28 @@ func Rebalance(maxMoves int) Command {
 			moving = moving || !settled(e)
 		}
 		f := fleet(s, nil)
-		records := retarget(s, f.Spread(destination(s.Ensemble(quorum.Root))), f.Rebalance(destinations(s)))
+		lists := f.Rebalance(destinations(s))
+		records := retarget(s, f.Spread(destination(s.Ensemble(quorum.Root))), lists)
 		if !moving && len(records) == 0 {
 			records = evenLeaders(s)
 		}
+		records = append(records, await(s, f.Owed(lists))...)
 		if s.Cluster.MaxMoves != maxMoves {
 			c := clone(s.Cluster)
 			c.MaxMoves, records = maxMoves, append(records, c)
 		}
 		return records, nil
 	}
+}
+
+// await returns the records that make a rebalance go on when one of some nodes is back.
+func await(s *meta.State, ids quorum.List) (records []meta.Record) {
+	for _, id := range ids {
+		if n := clone(s.Node(id)); !n.Awaited {
+			n.Awaited, records = true, append(records, n)
+		}
+	}
+	return records
 }
 
 // Prefer makes a node the preferred leader of count ensembles, or of all that it is a

@@ -190,6 +190,7 @@ func (r *Root) recordAside(d *draft) {
 			n = clone(n)
 			n.Aside = r.aside[id]
 			changed = append(changed, n)
+			r.mustPlan = r.mustPlan || !n.Aside && len(r.interrupted.missed) > 0
 		}
 	}
 	clear(r.aside)

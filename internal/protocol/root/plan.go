@@ -117,6 +117,7 @@ func (r *Root) plan(d *draft) {
 	switch {
 	case fix.unbalanced || resumes:
 		lists = f.Rebalance(lists)
+		r.interrupted.add(r.now, f.Owed(lists))
 	case fix.repairable:
 		lists = f.Repair(lists)
 	}
@@ -163,34 +164,41 @@ type interruption struct {
 	until  mono.Time
 }
 
-// recordedInterruption returns what the last term was waiting for, with the wait started again.
-func recordedInterruption(now mono.Time, s *meta.State) interruption {
-	i := interruption{until: now.Add(resumeWithin)}
+// add waits for some more nodes, and starts the wait again if there are any.
+func (i *interruption) add(now mono.Time, missed quorum.List) {
+	if len(missed) > 0 {
+		i.missed = append(i.missed, missed.Without(i.missed...)...)
+		i.until = now.Add(resumeWithin)
+	}
+}
+
+// awaited returns the nodes whose records say that a rebalance waits for them.
+func awaited(s *meta.State) (ids quorum.List) {
 	for _, n := range s.Nodes() {
 		if n.Awaited {
-			i.missed = append(i.missed, n.ID)
+			ids = append(ids, n.ID)
 		}
 	}
-	return i
+	return ids
 }
 
 func (i *interruption) lapsed(now mono.Time) bool { return len(i.missed) > 0 && now >= i.until }
 
 // update takes the nodes for which moves have just been called off, and reports whether one is back.
 func (i *interruption) update(now mono.Time, s *meta.State, h *health, missed quorum.List) (resumes bool) {
+	// These were noted by the last term, or by Rebalance.
+	noted := awaited(s).Without(i.missed...)
 	if i.lapsed(now) {
 		i.missed = nil
 	}
 	// CancelMoves takes the notes off their records.
 	i.missed = slices.DeleteFunc(i.missed, func(id quorum.NodeID) bool { return !s.Node(id).Awaited })
-	if len(missed) > 0 {
-		i.missed = append(i.missed, missed.Without(i.missed...)...)
-		i.until = now.Add(resumeWithin)
-	}
+	i.add(now, noted)
+	i.add(now, missed)
 	i.missed = slices.DeleteFunc(i.missed, func(id quorum.NodeID) bool {
 		// A machine that comes back with an empty disk has a new id.
 		n := named(s, s.Node(id).Name)
-		if mayReturn(n, h) {
+		if mayReturn(n, h) || n.Aside && open(n) {
 			return false
 		}
 		resumes = resumes || open(n)

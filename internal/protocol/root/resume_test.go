@@ -3,6 +3,8 @@ package root
 import (
 	"testing"
 	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 // pausedRebalance returns how many of its 500 peers a new node gets, if it pauses as a rebalance begins.
@@ -87,5 +89,37 @@ func TestAReplacementThatPausesWhileItIsFilledGetsItsShare(t *testing.T) {
 	m.settle()
 	if got := m.load(8).Peers; 10*got < 9*had {
 		t.Errorf("it has %d of its %d peers", got, had)
+	}
+}
+
+func TestARebalanceWaitsForEachNodeThatIsSetAside(t *testing.T) {
+	m := settledModel(t, 5, 1, 600)
+	setAside := func(i int, aside bool) {
+		m.root.Report(m.now, m.node(i).ID, meta.Report{AsideChanged: true, Aside: aside})
+		m.settle()
+	}
+	want := func(peers ...int) {
+		t.Helper()
+		for i, want := range peers {
+			if has := m.load(5 + i).Peers; has != want {
+				t.Fatalf("%s has %d peers, and not %d", name(5+i), has, want)
+			}
+		}
+	}
+	m.join(5, 8)
+	for _, i := range []int{0, 6, 7} {
+		setAside(i, true)
+	}
+	m.must(Rebalance(0))
+	m.settle()
+	if want(375, 0, 0); m.load(0).Peers == 600 {
+		t.Error("a node that is set aside has given up none of its peers")
+	}
+	m.failOver()
+	setAside(6, false)
+	want(375, 375, 0)
+	setAside(7, false)
+	if m.checkEven(); m.moves > 3*375*12/10 {
+		t.Errorf("it took %d moves to place %d peers", m.moves, 3*375)
 	}
 }

@@ -142,7 +142,6 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	r.now, r.due = now, mono.Never
 	if !r.health.resumed {
 		r.health.resume(now, s)
-		r.interrupted = recordedInterruption(now, s)
 	}
 	d := &draft{State: s}
 	if r.mustPlan || r.mustMove {

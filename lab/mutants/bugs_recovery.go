@@ -43,7 +43,7 @@ var recoveryBugs = []mutant{
 	{"founders-stay-unsealed", "a founder of the root passes for one that was never sealed, long after it has been",
 		[]edit{{"protocol/core", "v.Unsealed != 0 && !v.Changing()", "false"}}},
 	{"long-lists-stay-long", "a list that has kept more copies than usual keeps them for good",
-		[]edit{{"protocol/root", "lists = f.Shorten(lists)", ""}}},
+		[]edit{{"protocol/root", "shortenSalvaged(d.State, f, lists)", ""}}},
 	{"old-generation-seals", "a leader whose data has been given up puts its keys on the peers of the new generation",
 		[]edit{{"protocol/ensemble", " || view < p.View.Origin():", ":"}, epochsGoOn}},
 }

@@ -109,10 +109,7 @@ func (r *Root) plan(d *draft) {
 	for i := range lists {
 		lists[i] = fix.list(d.Ensemble(quorum.EnsembleID(i)))
 	}
-	if d.Cluster.Required >= compat.Second {
-		// A list may have kept every copy after a loss. A leader of release 0.3 would take no step towards a shorter one.
-		lists = f.Shorten(lists)
-	}
+	shortenSalvaged(d.State, f, lists)
 	resumes := r.interrupted.update(r.now, d.State, &r.health, fix.missed)
 	switch {
 	case fix.unbalanced || resumes:
@@ -124,6 +121,18 @@ func (r *Root) plan(d *draft) {
 	fix.keepFoundingListsWhole(r.now, lists)
 	d.put(retarget(d.State, rootList, lists)...)
 	r.mustEven = r.mustEven || fix.leaderLeaving
+}
+
+// shortenSalvaged takes the lists that have kept every copy after a loss back to the usual length.
+func shortenSalvaged(s *meta.State, f placement.Fleet, lists []quorum.List) {
+	if s.Cluster.Required < compat.Second {
+		return // A leader of release 0.3 would take no step towards a shorter list.
+	}
+	for i, list := range f.Shorten(lists) {
+		if s.Ensemble(quorum.EnsembleID(i)).View.Generation != s.Cluster.Generation {
+			lists[i] = list
+		}
+	}
 }
 
 // keepFoundingListsWhole gives missing founders back the places that no other node has taken. Their ensembles then

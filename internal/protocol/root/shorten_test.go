@@ -21,7 +21,7 @@ func TestAListThatIsTooLongDropsTheMembersThatAreLeastNeeded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := settledModel(t, 9, 3, 4)
 			long := clone(m.s.Ensemble(0))
-			long.View.Old = nil
+			long.View.Old, long.View.Generation = nil, 1
 			for i := range 7 {
 				long.View.Old = append(long.View.Old, m.node(i).ID)
 			}

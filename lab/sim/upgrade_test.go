@@ -89,9 +89,11 @@ func TestARootThatIsFoundedAgainKeepsAVersionThatOnlyAStampShows(t *testing.T) {
 		s.await("a frame has brought the stamp", func() bool { return survivor.disk.stamp == nextVersion })
 
 		s.giveUpOn(doomed...)
+		saved := 0
 		for _, n := range doomed {
-			survivor.step(func() { survivor.core.MarkLost(n.id, func() {}) })
+			survivor.step(func() { survivor.core.MarkLost(n.id, func() { saved++ }) })
 		}
+		s.await("the losses are on its disk", func() bool { return saved == len(doomed) })
 		s.await("its disk may hold the new formats", func() bool {
 			return survivor.disk.synced[len(survivor.disk.synced)-1].formats == nextVersion
 		})

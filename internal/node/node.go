@@ -54,6 +54,8 @@ type Config struct {
 	Arriving func() bool
 	// Genesis is the first metadata, used only if the store is empty.
 	Genesis meta.Delta
+	// Founder is core.Config.Founder.
+	Founder bool
 	// TLS is for dialling other nodes; nil means plain TCP.
 	TLS *tls.Config
 	Log *slog.Logger
@@ -148,7 +150,7 @@ func Start(cfg Config) (*Node, error) {
 		Self: cfg.Self, Boot: n.incarnation, Clock: n.clock, Oscillator: oscillatorName(), Lanes: outlets, Net: (*control)(n),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit,
 		BacklogBytes: cfg.Store.BacklogBytes(), DiskLags: cfg.Store.Lags, GossipMode: gossipMode, Token: cfg.Token, Arriving: cfg.Arriving, Hub: n.hub,
-		Gate: cfg.Gate, Beacon: (*signs)(n), RoundTrip: func(took time.Duration) { n.roundTrips.Observe(1, took) },
+		Founder: cfg.Founder, Gate: cfg.Gate, Beacon: (*signs)(n), RoundTrip: func(took time.Duration) { n.roundTrips.Observe(1, took) },
 	}, image)
 	if err != nil {
 		return nil, err

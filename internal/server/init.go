@@ -310,7 +310,7 @@ func (s *server) acceptClaim(ctx context.Context, req claimRequest) (struct{}, e
 	case id.Claim != claim{} && id.Claim != req.Claim:
 		return struct{}{}, rpc.Refuse("another init, run through %s, has claimed it. If that node is down, start it; if it is gone, empty this node's data directory", id.Claim.By)
 	}
-	id.Claim = req.Claim
+	id.Claim, s.claimedFor = req.Claim, req.Claim.Cluster
 	return struct{}{}, s.dir.save(id)
 }
 

@@ -131,6 +131,9 @@ type server struct {
 	dir *dataDir
 	// founding is the cluster that this node's own init is trying to create.
 	founding meta.ClusterID
+	// claimedFor is the cluster for which an init has claimed this very process. No node starts in it before all are claimed.
+	// The claim on the disk does not say as much, since the disk may be an old copy.
+	claimedFor meta.ClusterID
 	// waiters are the nodes that have asked to join before there was a cluster, and when.
 	waiters map[address.Address]time.Time
 	// inviter is the last member that came looking for a node of this name.
@@ -287,7 +290,8 @@ func (s *server) serve(ctx context.Context) error {
 // mu, or is still alone.
 func (s *server) start(given meta.Delta) error {
 	n, err := node.Start(node.Config{
-		Self: s.self.ID, Store: s.store, Genesis: given, TLS: s.Credentials.PeerTLS(), Log: s.Log,
+		Founder: s.claimedFor != 0 && s.claimedFor == s.dir.Claim.Cluster,
+		Self:    s.self.ID, Store: s.store, Genesis: given, TLS: s.Credentials.PeerTLS(), Log: s.Log,
 		MemoryLimit: s.MemoryLimit, Faults: s.Faults, Token: s.token, Gate: s.newGate(), Arriving: s.arrival.Pending,
 	})
 	if err != nil {

@@ -4,6 +4,10 @@ package main
 var rootBugs = []mutant{
 	{"one-absent-founder-keeps-all-unsealed", "every founder of the root passes for one that was never sealed, while one is away",
 		[]edit{{"protocol/root", "behind.Has(id)", "id != 0 && len(behind) > 0"}}},
+	{"first-election-needs-everyone", "the root's first election waits for every founder",
+		[]edit{{"protocol/core", "c.hostFounder(state)", ""}}},
+	{"empty-founders-are-proven", "a founder that restarts with its first disk counts as one that has forgotten nothing",
+		[]edit{{"protocol/core", "c.cfg.Founder && ", ""}}},
 	{"founding-lists-grow", "a node that joins makes a founding list longer, and so takes no missing founder's place",
 		[]edit{{"protocol/root", "cutDown(fillUp(planned, awaited), e.View.New)", "fillUp(planned, awaited)"}}},
 	{"salvage-drops-copies", "an ensemble whose data is given up is founded again without a survivor that was to move",

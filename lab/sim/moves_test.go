@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/protocol/root"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // The seeds aim reboots at random stages of random moves (moves.go). This goes through every member and
@@ -401,7 +399,7 @@ func TestAFoundingViewGoesOnWithoutAMemberThatHoldsItUp(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", ", nodes, " nodes"), func(t *testing.T) {
 				t.Parallel()
 				tell(t, fleetOf(nodes, 5, 4), func(s *story) {
-					// The root's first election needs every founder, so the fault begins with the first seal.
+					// The fault begins with the first seal.
 					began := false
 					s.drop(all(func(p *packet, m *ensemble.Message) bool {
 						began = began || anySeal(p, m)
@@ -461,21 +459,6 @@ func TestAFoundingViewGoesOnWithoutAFounderThatLosesOnlyItsPromises(t *testing.T
 		s.require(s.within(2*time.Minute, s.allFounded), "a founding view is still pending after two minutes")
 		t.Logf("all were founded at %v", s.now)
 	})
-}
-
-// Nobody is proven yet, so the first election needs every founder, and there is no root to do without one.
-func TestKnownS7ANewClusterWaitsForAFounderThatGetsNoData(t *testing.T) {
-	t.Parallel()
-	var failure error
-	tell(t, fleetOf(5, 5, 4), func(s *story) {
-		s.drop(all(data, to(s.node(s.latest.Ensemble(quorum.Root).View.New[2]))))
-		if !s.within(2*time.Minute, func() bool { return s.leader(quorum.Root) != nil }) {
-			failure = errors.New("four of five founders are sound, and the root has no leader after two minutes")
-		}
-		s.sitOutProbations()
-		s.recoverAndAudit()
-	})
-	knownbug.Expect(t, "S7", failure)
 }
 
 func anySeal(_ *packet, m *ensemble.Message) bool { return m != nil && m.Kind == ensemble.Seal }

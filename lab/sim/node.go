@@ -184,7 +184,7 @@ func (n *node) boot() {
 	}
 	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Oscillator: n.clock.name(), Lanes: n.newLanes(), Net: n, Beacon: n,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode, MemoryLimit: w.memoryLimit, Arriving: func() bool { return n.arriving },
-		Hub: n.hub, Gate: gate, Token: n.findToken(), RepairLimits: w.repairLimits, BacklogBytes: n.backlogBytes, DiskLags: func() bool { return n.diskLags }}, image)
+		Founder: w.inInit, Hub: n.hub, Gate: gate, Token: n.findToken(), RepairLimits: w.repairLimits, BacklogBytes: n.backlogBytes, DiskLags: func() bool { return n.diskLags }}, image)
 	w.require(err == nil, "%v cannot start: %v", n, err)
 	n.answeredFrom = len(n.disk.synced)
 	w.checkBoot(n)

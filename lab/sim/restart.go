@@ -91,6 +91,8 @@ func (w *world) checkProof(n *node, id quorum.EnsembleID, before, now standing) 
 	self := n.core.Meta().Node(n.id)
 	givenUp := n.core.Status().Lost.Has(n.id) || self != nil && self.State >= meta.Lost
 	switch {
+	case w.inInit && id == quorum.Root:
+		n.noteProof(id)
 	case p.Proven() && (!known.may || givenUp || p.Mark.IsZero()):
 		w.fail("%v starts proven in ensemble %d, though it was unproven, is lost, or has an old disk", n, id)
 	case p.Proven():

@@ -101,6 +101,8 @@ type world struct {
 	result  Result
 	message ensemble.Message
 	tx      kv.Txn
+	// inInit is set while the founders start for the first time.
+	inInit bool
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
@@ -134,10 +136,12 @@ func (w *world) found() {
 	w.require(err == nil, "init: %v", err)
 	w.finalized = !w.upgrading
 	w.limitTheWait(genesis)
+	w.inInit = true
 	for _, n := range w.nodes {
 		n.install(genesis)
 		n.boot()
 	}
+	w.inInit = false
 }
 
 // secret is that of every simulated cluster.

@@ -66,6 +66,8 @@ type Config struct {
 	Beacon Beacon
 	// Token is the one that the node's last run was given, or nil if the node keeps none.
 	Token *Token
+	// Founder says that this process was running before any node had started in the cluster, and that it has not done so itself until now.
+	Founder bool
 	// Gate is nil for a node that knows only the first version. Its driver keeps it up to date.
 	Gate *compat.Gate
 	// MemoryLimit is roughly how many bytes the keys may take, or zero.
@@ -210,6 +212,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	if stillProven > 0 {
 		cfg.Log.Info("the runtime directory shows that the disk is current", "peers_still_proven", stillProven)
 	}
+	c.hostFounder(state)
 	for rec := range state.Ensembles() {
 		c.learn(rec)
 	}

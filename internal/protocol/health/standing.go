@@ -26,6 +26,8 @@ type Standing struct {
 	testAt     mono.Time
 	relapses   int
 	returnedAt mono.Time
+	// calledBack is set if the last return came before the probation was over. A relapse then does not show that it was too short.
+	calledBack bool
 }
 
 // Aside reports whether the node must keep from leading.
@@ -35,10 +37,10 @@ func (s *Standing) Aside() bool { return s.aside }
 func (s *Standing) StepAside(now, resignAt mono.Time) {
 	if !s.aside {
 		relapsed := s.returnedAt != 0 && now.Sub(s.returnedAt) < firstProbation<<maxRelapses
-		if relapsed {
-			s.relapses = min(s.relapses+1, maxRelapses)
-		} else {
+		if !relapsed {
 			s.relapses = 0
+		} else if !s.calledBack {
+			s.relapses = min(s.relapses+1, maxRelapses)
 		}
 	}
 	s.aside = true
@@ -64,5 +66,5 @@ func (s *Standing) TestAt() mono.Time { return s.testAt }
 // Return lets the node lead again.
 func (s *Standing) Return(now mono.Time) {
 	s.aside = false
-	s.returnedAt = now
+	s.returnedAt, s.calledBack = now, now < s.testAt
 }

@@ -58,7 +58,7 @@ type proof struct {
 func (n *node) noteProof(id quorum.EnsembleID) {
 	known := &n.peers[id+1].proof
 	known.may = n.peer(id).Proven()
-	known.must = known.may && n.token != nil && (known.must || n.settled())
+	known.must = known.may && n.token != nil && !n.peer(id).Mark.IsZero() && (known.must || n.settled())
 }
 
 // loseMemory reboots the machine of a node that has stopped.

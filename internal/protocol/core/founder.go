@@ -12,6 +12,6 @@ import (
 func (c *Core) hostFounder(state *meta.State) {
 	rec := state.Ensemble(quorum.Root)
 	if c.cfg.Founder && rec != nil && rec.View.Version == 1 && rec.View.Has(c.cfg.Self) && c.peer(quorum.Root) == nil {
-		c.noteProof(c.host(quorum.Root, ensemble.Durable{Keys: kv.NewTable(c.hasher)}, true))
+		c.host(quorum.Root, ensemble.Durable{Keys: kv.NewTable(c.hasher)}, true)
 	}
 }

@@ -286,8 +286,12 @@ func (p *Peer) stop(heir quorum.NodeID) {
 // setMark follows every change of Keys. The clock must come from a peer that had those very keys, under that mark.
 func (p *Peer) setMark(m Mark, clock elapsed.Clock) {
 	invariant.Check(p.lead == nil || clock == p.Clock, "a leader's elapsed clock is never set")
+	firstMark := p.Mark.IsZero() && !m.IsZero()
 	p.Mark, p.Clock = m, clock
 	p.env.SaveMark(p.id)
+	if firstMark && p.proven {
+		p.env.Notify(p.id, ProofChanged) // Only now may a founder's proof outlast a restart.
+	}
 }
 
 // times returns the clocks by which the peer's timers end.

@@ -419,7 +419,7 @@ func TestStateFromBeforeARefoundingNeverWins(t *testing.T) {
 		s.mend(hideX)
 		s.await("the root hears X", func() bool { return !s.latest.Node(x.id).Down })
 		s.mend(unreported) // Either of the two may be elected.
-		s.move(0, c, x)
+		s.move(0, x)
 	})
 }
 

@@ -53,6 +53,7 @@ func TestEveryKeyGetsANewVersionThoughTheLeaderCrashesHalfway(t *testing.T) {
 		survivor.boot()
 		s.await("the founding view ends", func() bool { return !s.view().Founding() })
 		s.pass(s.leases(5))
+		survivor = s.leader(0) // The list may have been shortened by now.
 		s.require(renewed() >= keys && renewed() == survivor.peer(0).Keys.Len(), "only %d keys have new versions", renewed())
 	})
 }

@@ -39,8 +39,7 @@ A new leader of the root used to forget which nodes to avoid, and took 11 s to f
 small repairs of the same node in other ensembles restarted it too; only steps of 16 KiB count now, and only if the next request shows that they arrived.
 Another found that two faulty founders took turns in the list for ever, so a founder is now left out for 384 leases, and that a cluster of three could never leave one out (`sim.TestAFoundingViewGoesOnWithoutAnyMinority`; `founder-returns-too-soon`).
 
-**What remains.** The very first election of a new cluster's root needs every founder, because nobody is proven yet, and there is no root to do without one. Leaving one out would count unproven peers, so this stays open:
-`sim.TestKnownS7ANewClusterWaitsForAFounderThatGetsNoData`. After `--accept-data-loss` no survivor is left out either, on purpose, since it may have the last copy of a write ([W2](w02-survivors-left-out.md)).
+**What remains.** The root's [first election](s07-the-first-election.md) was mended later. After `--accept-data-loss` no survivor is left out either, on purpose, since it may have the last copy of a write ([W2](w02-survivors-left-out.md)).
 
 **Cost.** A leader's report has two more fields, in version 5 of the peer protocol. A copy that is called off starts again from nothing. Avoiding a node takes two decisions of the root, and a bit of its record in layout 5 of the disk.
 Each change of the root's leader prolongs that by up to 96 leases, or 384 while an ensemble is being founded, even if the node has been mended and is the only spare one.

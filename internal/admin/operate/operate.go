@@ -108,7 +108,7 @@ func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, follow bo
 		return nil
 	}
 	o.printPlan(plan)
-	o.mentionSpared(plan)
+	mentionSpared(o, plan)
 	switch {
 	case dryRun:
 		o.say("This was a dry run: nothing has changed.")

@@ -162,6 +162,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W87](w87-write-behind-reads.md) | a write behind reads survived a long pause |
 | [W91](w91-hang-ups-in-the-kernel.md) | a write applied after its client had hung up, since the kernel still held the FIN |
 | [S7, L29 and L35](s07-l29-l35-left-open.md) | why the first election and short lists stay as they are (open) |
+| [S7](s07-the-first-election.md) | a new cluster waited for a founder that got no data |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
 | [S26](s26-others-replies.md) | one user's saved replies were held against the others (partly open) |
 | [S27](s27-overwrites-wedge-a-disk.md) | overwrites used the last block of a full disk (partly open) |
@@ -224,6 +225,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R26](r26-readers-of-a-busy-pool.md) | a reader of a busy pool starved among other readers |
 | [R28](r28-full-cluster-hands-nothing-over.md) | a full cluster handed no leadership over |
 | [R42](r42-read-of-many-busy-slots.md) | a read of many busy slots ran out of time |
+| [R43](r43-lists-that-stay-long.md) | an ensemble kept extra peers for good |
 | [R44](r44-three-nodes-cut-off.md) | `user revoke` gave up on nodes that were cut off from the root |
 | [R45](r45-another-directory.md) | `status` said to start a node that was running |
 | [R47 and R48](r47-first-steps.md) | Ctrl-C left a node of `tutti dev` running, and the tutorial failed after the README |
@@ -238,6 +240,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R63](r63-time-gained-at-the-fence.md) | a lone command could take over 1.5 s at a gateway |
 | [R65](r65-a-new-root-and-the-upgrade.md) | a recovery said that it finalized the upgrade, and did not |
 | [R66](r66-an-interrupted-dev.md) | `tutti dev` gave no way on after an interrupted first start |
+| [R68](r68-probation-after-an-early-return.md) | one lasting fault doubled a probation again and again |
 | [L6](l06-callers-on-loopback.md) | commands and Go clients on loopback followed any cluster |
 | [L6](l06-callers-without-a-name.md) | a caller that gives no name follows whichever cluster answers (open) |
 | [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |
@@ -365,6 +368,6 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [A7](a07-failures-at-the-peak.md) | some requests fail at the peak of ordinary writes |
 | [A8](a08-overload-sets-nodes-aside.md) | overload sets sound nodes aside (open) |
 | [A13](a13-no-room-for-a-second-copy.md) | a follower without room for a second copy never caught up |
-| [A14](a14-moves-onto-slow-nodes.md) | the root moves peers onto nodes that are set aside (open for a rebalance) |
+| [A14](a14-moves-onto-slow-nodes.md) | the root moved peers onto nodes that were set aside |
 | [A16](a16-logins-and-waits.md) | two suspicions about logins and waits |
 | [A17](a17-long-scripts-in-a-crowd.md) | in a crowd, no long script finished |

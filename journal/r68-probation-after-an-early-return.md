@@ -1,4 +1,4 @@
-# One lasting fault doubled a node's probation again and again
+# R68: one lasting fault doubled a node's probation again and again
 
 **Who found it.** The simulator, with seed 199822855: "no recovery: #3 is still set aside".
 

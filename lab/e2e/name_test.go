@@ -221,6 +221,9 @@ func TestSlotsThatWereGivenUpAreRefusedToTheOldName(t *testing.T) {
 		seats[old.Leader(fmt.Sprint("seat:", i)) == victim.Addr] = fmt.Sprint("seat:", i)
 	}
 	lost, kept := seats[true], seats[false]
+	request := "{" + lost + "}order"
+	devtest.Must(t, oldGateway.Do(ctx, "CAS.DO", request, "SET", kept, "ann").Err())
+	resend := "CAS.DO " + request + " SET KEY ann"
 	victim.Kill()
 	_, err = cluster.Admin(ctx, "recover", "--lost", "n2", "--yes")
 	devtest.Must(t, err)
@@ -230,6 +233,7 @@ func TestSlotsThatWereGivenUpAreRefusedToTheOldName(t *testing.T) {
 	newGateway := behindGateway(t, newAddr)
 
 	closedTo(t, newGateway, lost, "closed to clients")
+	refusedWith(t, newGateway, kept, "may have applied", resend)
 	_, err = dialWith(t, client.Options{Addrs: []string{newAddr}, Replay: true}).Do(ctx, "SET", lost, "ann")
 	devtest.Must(t, err)
 	wantAnn := func(c *redis.Client, seat string) {
@@ -251,6 +255,7 @@ func TestSlotsThatWereGivenUpAreRefusedToTheOldName(t *testing.T) {
 	wantAnn(newGateway, lost)
 	wantAnn(oldGateway, kept)
 	closedTo(t, oldGateway, lost, "renamed")
+	refusedWith(t, oldGateway, kept, "may have applied", resend)
 	if _, err := old.Get(ctx, lost); !errors.Is(err, client.ErrRenamed) {
 		t.Errorf("a read under the old name gave %v", err)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // Some steps of a request are taken, and then two or all three disks of its home are destroyed.
@@ -76,6 +78,31 @@ func TestAResendUnderTheOldNameIsNotAnsweredFromAReplyThatHasOutlivedItsWrites(t
 			s.require(err == nil && reply.([]any)[0] == int64(1), "a later sale gives %v, %v", reply, err)
 		}
 	})
+}
+
+// The seat's ensemble keeps no request key, so the resend looks like another fan's first try.
+func TestKnownW92AResendUnderTheNewNameIsRefusedByItsOwnSale(t *testing.T) {
+	t.Parallel()
+	var failure error
+	onStage(t, 6, 3, func(s *story, cast []*node) {
+		s.move(1, cast[3:]...)
+		s.settle()
+		sells := func() bool {
+			reply, err := s.sellOnce(kv.Pass{Named: true, Generation: s.latest.Name().Generation}, "b", "a")
+			s.require(err == nil, "the sale gives %v", err)
+			return reply.([]any)[0] == int64(1)
+		}
+		s.require(sells(), "the seat is not sold")
+		s.await("the marks are settled", s.unmarked)
+		s.loseMost(cast[:3]...)
+		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
+		s.settle()
+		s.order(root.Open(s.latest.Name().Generation))
+		if !sells() {
+			failure = errors.New("the resend is told that nothing has changed, though the seat is its own")
+		}
+	})
+	knownbug.Expect(t, "W92", failure)
 }
 
 func (s *story) sellOnce(pass kv.Pass, request, seat string) (reply any, err error) {

@@ -13,11 +13,14 @@ import (
 // This file is how a client shows which cluster and which node it means. What it has shown is its kv.Pass, which
 // goes with each of its requests. The Go client knows the errors that begin with "wrong cluster" and "renamed".
 
+// afterLoss ends the refusals of a slot that may have lost the saved reply of a request whose writes stand elsewhere.
+const afterLoss = "; a write that was sent before may have applied then; see tutti status"
+
 var (
-	errClosed = wire.Errorf(wire.ClusterDown, "closed to clients, because these keys have been restored from a backup or have lost data; see tutti status")
+	errClosed = wire.Errorf(wire.ClusterDown, "closed to clients, because these keys have been restored from a backup or have lost data"+afterLoss)
 	// errRenamed does not give the new name. Whoever hands that over must first see to what the client remembers.
 	errRenamed = wire.Errorf(wire.ClusterDown, "renamed: this slot's data was given up, which has changed the cluster's name, "+
-		"and this client or gateway has an earlier one; see tutti status")
+		"and this client or gateway has an earlier one"+afterLoss)
 	errReplayRole = wire.Errorf(wire.NoPerm, "only the admin password may use a cluster that is closed")
 	errLoading    = wire.Errorf(wire.ClusterDown, "the backup has not been loaded in full")
 )

@@ -55,8 +55,9 @@ type identity struct {
 type dataDir struct {
 	path string
 	lock io.Closer
-	// disk replaces the identity file.
-	disk vfs.FS
+	// disk replaces the identity file, once syncDraft has made the new one durable.
+	disk      vfs.FS
+	syncDraft func(*os.File) error
 	identity
 }
 
@@ -83,7 +84,7 @@ func openDataDir(disk vfs.FS, path, name string, at address.Address) (*dataDir, 
 	if err != nil {
 		return nil, err
 	}
-	d := &dataDir{path: path, lock: lock, disk: disk}
+	d := &dataDir{path: path, lock: lock, disk: disk, syncDraft: (*os.File).Sync}
 	if err := d.load(name, at); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -118,13 +119,12 @@ func (d *dataDir) load(name string, at address.Address) error {
 			"start it at %[2]s, or stop the original and start with an empty directory under the same name", d.path, d.Address, at)
 	case d.Cluster != 0 && !d.hasStore():
 		return d.damaged(errors.New("its store is missing"))
-	case d.Cluster == 0 && d.Stamp == 0:
-		return nil
 	}
-	if err := compat.Release.Check(d.stamp()); err != nil {
+	if err := compat.Release.Check(d.stamp()); err != nil && (d.Cluster != 0 || d.Stamp != 0) {
 		return d.unusable(err)
 	}
-	return nil
+	// The last process may have died after it had replaced the file, and before that was durable.
+	return d.syncAfter(func() error { return nil })
 }
 
 func (d *dataDir) stamp() compat.Version { return max(d.Stamp, compat.First) }
@@ -198,7 +198,7 @@ func SetAsideIfRemoved(path string) (aside string, err error) {
 func (d *dataDir) save(id identity) error {
 	err := d.draft(id)
 	if err == nil {
-		err = d.adoptDraft()
+		err = d.syncAfter(d.adoptDraft)
 	}
 	if err != nil {
 		return fmt.Errorf("saving the node's identity: %w", err)
@@ -208,11 +208,16 @@ func (d *dataDir) save(id identity) error {
 }
 
 func (d *dataDir) adoptDraft() error {
+	return d.disk.Rename(filepath.Join(d.path, draftFile), filepath.Join(d.path, identityFile))
+}
+
+// syncAfter opens the directory first, so that a lack of descriptors leaves no change unsynced.
+func (d *dataDir) syncAfter(change func() error) error {
 	dir, err := d.disk.OpenDir(d.path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.disk.Rename(filepath.Join(d.path, draftFile), filepath.Join(d.path, identityFile)), dir.Sync(), dir.Close())
+	return errors.Join(change(), dir.Sync(), dir.Close())
 }
 
 // draft writes over any earlier draft in place, which therefore reserves the room for the next save.
@@ -226,7 +231,7 @@ func (d *dataDir) draft(id identity) error {
 		return err
 	}
 	size, err := f.Write(withChecksum(line))
-	return errors.Join(err, f.Truncate(int64(size)), f.Sync(), f.Close())
+	return errors.Join(err, f.Truncate(int64(size)), d.syncDraft(f), f.Close())
 }
 
 func withChecksum(line []byte) []byte {

@@ -6,4 +6,4 @@ A review found three more ways for a write to apply after its caller had given u
 
 **The fix.** [The fence](admission.md) covers what has been read. The rest is read only after a reply, which draws a reset from a closed socket. At its start the gateway asks the kernel about its own listener, and warns if that gets no answer. A pause is measured by the time of day as well, so a step of that clock by over a second now costs 0.2 s of refused writes.
 
-**Tests.** `gateway.TestACommandWaitsForAWriteThatHasYetToBeSent`, and `tcp.TestAHangUpIsSeenThoughItIsStuckBehindUnsentData`. No test covers the suspend, since a Go program cannot make a time whose two clocks disagree.
+**Tests.** `gateway.TestACommandWaitsForAWriteThatHasYetToBeSent`, and `tcp.TestAHangUpIsSeenThoughItIsStuckBehindUnsentData`. The suspend [got its test later](t14-unchecked-fixes.md).

@@ -6,4 +6,4 @@ In an independent test, a basket with a deadline of 1 s returned after 9.8 s, be
 
 **The fix.** The queue's alarm takes out every call that is over. A deadline is counted from now, up to ten years. The client refuses what the gateway refuses. The alarm costs one pass of the queue every 10 ms.
 
-**Tests.** The last three in `client/final_test.go`. None covers X13, which takes a step of the system clock.
+**Tests.** The last three in `client/final_test.go`. `client.TestADeadlineByTheTimeOfDayHoldsAfterTheClockHasBeenSet` covers X13.

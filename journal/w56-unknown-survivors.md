@@ -10,6 +10,6 @@
 
 Reading on showed three more ways for the past to win, and all are closed. A returning node's list of lost nodes was believed. It could tell a survivor that it had been removed. And a late seal from a leader with a high epoch replaced a new generation's keys, even where the root had survived.
 
-**Tests.** `fleet.TestNodesThatANewRootNeverHeardOfStopAndChangeNothing`; `sim.TestDisasters`, which catches `new-root-counts-on`; `sim.TestNodesFromBeforeANewRootDeclareNobodyLost`; and `sim.TestALeaderWhoseDataWasGivenUpSealsNobody`. The rule for handshakes has no test.
+**Tests.** `fleet.TestNodesThatANewRootNeverHeardOfStopAndChangeNothing`; `sim.TestDisasters`, which catches `new-root-counts-on`; `sim.TestNodesFromBeforeANewRootDeclareNobodyLost`; and `sim.TestALeaderWhoseDataWasGivenUpSealsNobody`. The rule for handshakes [got its test later](t14-unchecked-fixes.md).
 
 **Cost.** Such a node's copies are not used, although they may be the newest. It rejoins with an empty directory.

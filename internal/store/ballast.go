@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // firstPause is how long the ballast is left alone after some was given up in vain.
@@ -178,7 +181,15 @@ func (b *ballast) allocate(s *segment) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(uninterrupted(func() error { return b.dir.preallocate(file, s.capacity) }), file.Close())
+	return errors.Join(uninterrupted(func() error { return b.dir.preallocate(runtime.GOOS, file, s.capacity) }), file.Close())
+}
+
+// preallocate does not believe the real filesystem of any system but Linux, for which vfs reports success and does nothing.
+func (d directory) preallocate(system string, file vfs.File, bytes int) error {
+	if system != "linux" && vfs.Root(d.fs) == vfs.Default {
+		return errors.ErrUnsupported
+	}
+	return file.Preallocate(0, int64(bytes))
 }
 
 func (b *ballast) remove(s *segment) {

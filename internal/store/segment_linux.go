@@ -25,7 +25,3 @@ func (d directory) freeFiles() uint64 {
 	}
 	return disk.Ffree
 }
-
-func (directory) preallocate(file vfs.File, bytes int) error {
-	return file.Preallocate(0, int64(bytes))
-}

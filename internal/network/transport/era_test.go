@@ -47,3 +47,21 @@ func TestANewMachineAtAnOldAddressStopsOnlyThoseThatALaterEraLeftOut(t *testing.
 		}
 	}
 }
+
+// The root that was given up may have removed a node from which the cluster has since been recovered.
+func TestAfterARecoveryOnlyANodeOfTheNewEraCanSayThatOneIsRemoved(t *testing.T) {
+	for state, stops := range map[meta.NodeState]bool{meta.Active: true, meta.Lost: false} {
+		survivor, other := newNode(t, 1), newNode(t, 2)
+		survivor.enter(1)
+		survivor.learn(other.id, other, state)
+		other.learn(survivor.id, survivor, meta.Removed)
+		serve(other)
+		eventually(t, "the verdict", func() bool {
+			survivor.say(other.id, "hello")
+			return survivor.log.count(removed.Error()) > 0
+		})
+		if told := len(survivor.refusals) > 0; told != stops {
+			t.Errorf("on the word of a node that is %v, told to stop: %v", state, told)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/lab/knownbug"
 )
@@ -44,4 +45,38 @@ func TestKnownA20ARoundTripThatGrowsIsTakenForOverload(t *testing.T) {
 		}
 		knownbug.Expect(t, "A20", refused)
 	})
+}
+
+// The first window is sent before any answer has shown the node's rate.
+func TestKnownL25TheOnsetOfAFloodAtASlowNodeLeavesWritesUnknown(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		f.nodes[0].on("CAS.SET", func() string { time.Sleep(2 * ms); return ":1" })
+		var unknown error
+		if _, writes := offer(c, 0, 4, time.Second); writes.unknown > 0 {
+			unknown = fmt.Errorf("at eight times the capacity: %+v", *writes)
+		}
+		knownbug.Expect(t, "L25", unknown)
+	})
+}
+
+// admit.TestIdleStrangersAreNoCrowd shows that a node counts idle strangers while others are logging in.
+func TestKnownL27TheReportOfACrowdSlowsAFailover(t *testing.T) {
+	failover := func(crowd int) (took time.Duration) {
+		inCluster(t, func(t *testing.T, f *fakeCluster) {
+			for _, n := range f.nodes {
+				n.crowd = crowd
+			}
+			c := f.withOneConnection()
+			f.nodes[0].freeze()
+			time.AfterFunc(300*ms, func() { f.elect(1, 2, 1, 2) })
+			took = insist(t, c, "seat")
+		})
+		return took
+	}
+	var slow error
+	if usual, crowded := failover(0), failover(500); crowded > 2*usual {
+		slow = fmt.Errorf("a write took %v, and %v without the report", crowded, usual)
+	}
+	knownbug.Expect(t, "L27", slow)
 }

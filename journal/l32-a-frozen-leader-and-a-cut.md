@@ -14,3 +14,4 @@ It did not bring back the 4.7 s either, which should need a freeze in the few mi
 
 **What remains.** Such gaps are still over two seconds. A leader that freezes after it has pinned its keys still costs that cut. And one ensemble without a leader stops all backups. Nobody can say what such an ensemble holds, since its majority may be serving beyond a cut,
 and a backup without it would restore its sold seats as free.
+`operate.TestKnownL32OneEnsembleWithoutALeaderStopsAllBackups` shows that part.

@@ -13,3 +13,5 @@
 **What remains.** Every node forgets a follower that has been out of reach for 15 s.
 A longer memory would only move that line, since a follower that is out of reach looks like one that was stopped for good, and each of those would then hold up an upgrade for as long.
 The old command's exit cannot be changed. It says why, and its last cut stays whole.
+Remembering each follower until its directory returns with a newer release would not be enough either. Nodes of 0.3.0 store nothing of it, so one that is away for the whole roll is unknown to every new process.
+`upgrade.TestKnownR29FinalizeEndsABackupThatHasBeenOutOfReach` shows it, by pausing a real follower.

@@ -18,3 +18,5 @@
 **Tests.** `operate.TestALateCopyOfACommandUndoesNoLaterOne` and `admin.TestALateRequestDeclaresNoLaterHolderOfTheNameLost`.
 
 **Cost.** A command that changes nothing now takes a commit, and those that are sent at once take turns. Nodes of 0.3.0 pass the revision on, but the command line and the root's leader must both be newer. A command that had timed out could still take effect until the next one, so [requests now lapse](w82-requests-that-lapse.md).
+
+`operate.TestKnownW63ANodeThatHasNoClockToReadCarriesOutALateCommand` shows what is left at a node of 0.3.0, by hiding the clock of a newer one. To refuse such nodes would leave an operator without `drain` during the upgrade.

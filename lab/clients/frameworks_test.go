@@ -3,10 +3,12 @@
 package clients
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func TestPopularLibrariesFareAsTheManualSays(t *testing.T) {
@@ -27,4 +29,14 @@ Socket.IO's emitter: no channels
 	if out := run(t, "node", "testdata/frameworks.mjs", gateway); out != want {
 		t.Errorf("it printed:\n%s", out)
 	}
+}
+
+func TestKnownL46KeyvTakesARefusalForMisses(t *testing.T) {
+	t.Parallel()
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4}))
+	var missed error
+	if out := run(t, "node", "testdata/keyv-defaults.mjs", gateway); out != "ann\n" {
+		missed = fmt.Errorf("among many keys, one that is set reads as %s", out)
+	}
+	knownbug.Expect(t, "L46", missed)
 }

@@ -139,6 +139,16 @@ func TestKnownU3BackupsThatNeverEndDelayAnotherWithTheSamePassword(t *testing.T)
 	knownbug.Expect(t, "U3", err)
 }
 
+func TestKnownL32OneEnsembleWithoutALeaderStopsAllBackups(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 3, Peers: 1, Ensembles: 3})
+	c.backup()
+	c.Node("n2").Kill()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := c.Admin(ctx, "backup", filepath.Join(t.TempDir(), "backup"))
+	knownbug.Expect(t, "L32", err)
+}
+
 // These readers have the backup's own address.
 func TestReadersThatStallDoNotDelayABackupWithTheAdminPassword(t *testing.T) {
 	dir := t.TempDir()

@@ -3,25 +3,30 @@ package operate_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // deliverAfterTimeout holds a request back until its sender has timed out, and returns what the node then answers.
-func (c cluster) deliverAfterTimeout(path string, give func(context.Context, *admin.Client) error) string {
+// The node seems not to have the unknown paths.
+func (c cluster) deliverAfterTimeout(path string, give func(context.Context, *admin.Client) error, unknown ...string) string {
 	target, err := url.Parse(c.Node("n0").URL)
 	must(c.t, err)
 	type request struct {
@@ -30,7 +35,9 @@ func (c cluster) deliverAfterTimeout(path string, give func(context.Context, *ad
 	}
 	held := make(chan request, 100)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != path {
+		if slices.Contains(unknown, r.URL.Path) {
+			http.NotFound(w, r)
+		} else if r.URL.Path != path {
 			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
 		} else if body, err := io.ReadAll(r.Body); err == nil {
 			held <- request{r.RequestURI, body}
@@ -65,13 +72,27 @@ func TestACommandThatHasTimedOutIsNotCarriedOut(t *testing.T) {
 		"/v1/lost": func(ctx context.Context, operator *admin.Client) error {
 			return operator.MarkLost(ctx, []string{"n3"}, true)
 		},
-		"/v1/command": func(ctx context.Context, operator *admin.Client) error {
-			_, err := operator.Do(ctx, admin.Command{Verb: admin.SetHealAfter, HealAfter: time.Hour})
-			return err
-		},
+		"/v1/command": healAfterAnHour,
 	} {
 		if said := c.deliverAfterTimeout(path, give); !strings.Contains(said, "its time had run out") {
 			t.Errorf("a late request to %s gives %.200s", path, said)
 		}
 	}
+}
+
+func healAfterAnHour(ctx context.Context, operator *admin.Client) error {
+	_, err := operator.Do(ctx, admin.Command{Verb: admin.SetHealAfter, HealAfter: time.Hour})
+	return err
+}
+
+// A node of release 0.3 does not tell the time, so it is given no deadline.
+func TestKnownW63ANodeThatHasNoClockToReadCarriesOutALateCommand(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
+	t.Logf("%.200s", c.deliverAfterTimeout("/v1/command", healAfterAnHour, "/v1/clock"))
+	saved, err := backup.Open(t.Context(), c.backup())
+	must(t, err)
+	if saved.Settings.HealAfter == time.Hour {
+		err = errors.New("the setting has changed after its command timed out")
+	}
+	knownbug.Expect(t, "W63", err)
 }

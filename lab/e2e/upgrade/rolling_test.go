@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/brightgate/tutti/internal/store"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 var today, tomorrow = compat.Release.Newest, compat.Release.Newest + 1
@@ -302,24 +304,42 @@ func TestAnInterruptedFinalizeEndsByItself(t *testing.T) {
 	m.reaches(admin.Finalized, tomorrow)
 }
 
+// follow returns once that release's command has saved a cut.
+func (m mixed) follow(release build, dir string) *exec.Cmd {
+	cmd := exec.CommandContext(m.ctx(), release(m.t), "backup", dir, "--follow", "--addr", m.Addrs()[0])
+	cmd.Stderr = new(strings.Builder)
+	out, err := cmd.StdoutPipe()
+	devtest.Must(m.t, errors.Join(err, cmd.Start()))
+	m.t.Cleanup(func() { _ = cmd.Wait() })
+	for lines := bufio.NewScanner(out); lines.Scan() && !strings.Contains(lines.Text(), "Following."); {
+	}
+	return cmd
+}
+
 func TestFinalizeEndsNoBackupThatFollows(t *testing.T) {
 	t.Parallel()
 	m, dir := start(t, devcluster.Config{}, old), t.TempDir()
 	m.Node("n0").Kill()
 	m.roll(next, m.Node("n0"))
-	follow := func(b build) (stop func()) {
-		cmd := exec.CommandContext(m.ctx(), b(t), "backup", dir, "--follow", "--addr", m.Addrs()[0])
-		out, err := cmd.StdoutPipe()
-		devtest.Must(t, errors.Join(err, cmd.Start()))
-		for lines := bufio.NewScanner(out); lines.Scan() && !strings.Contains(lines.Text(), "Following."); {
-		}
-		return func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
-	}
-	stop := follow(old)
+	follower := m.follow(old, dir)
 	m.comesToSay("upgrade finalize", "restart it with the new release")
-	stop()
-	defer follow(next)()
+	_, _ = follower.Process.Kill(), follower.Wait()
+	m.follow(next, dir)
 	m.finalize()
+}
+
+func TestKnownR29FinalizeEndsABackupThatHasBeenOutOfReach(t *testing.T) {
+	t.Parallel()
+	m := start(t, devcluster.Config{}, old)
+	m.Node("n0").Kill()
+	m.roll(next, m.Node("n0"))
+	follower := m.follow(old, t.TempDir())
+	devtest.Must(t, follower.Process.Signal(syscall.SIGSTOP))
+	m.finalize()
+	devtest.Must(t, follower.Process.Signal(syscall.SIGCONT))
+	exit := follower.Wait()
+	wantText(t, follower.Stderr, "wrong release")
+	knownbug.Expect(t, "R29", exit)
 }
 
 func TestNodesOfEitherReleaseJoinAndBackupsKeepTheirVersion(t *testing.T) {

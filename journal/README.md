@@ -161,6 +161,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W86](w86-resolve-hides-timers.md) | `tutti resolve` showed a confirm as no change |
 | [W87](w87-write-behind-reads.md) | a write behind reads survived a long pause |
 | [W91](w91-hang-ups-in-the-kernel.md) | a write applied after its client had hung up, since the kernel still held the FIN |
+| [W92](w92-resend-whose-home-was-lost.md) | a resend whose request key was lost was told that nothing had changed (partly open) |
 | [S7, L29 and L35](s07-l29-l35-left-open.md) | why the first election and short lists stay as they are (open) |
 | [S7](s07-the-first-election.md) | a new cluster waited for a founder that got no data |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
@@ -260,6 +261,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L32](l32-a-frozen-leader-and-a-cut.md) | a frozen leader held up a follower (partly open) |
 | [L37](l37-memory-beyond-the-limit.md) | a node could outgrow its memory limit (partly open) |
 | [L42](l42-passwords-beside-an-own-authority.md) | `tutti certs` made no passwords beside an authority of your own |
+| [L43](l43-untested-releases-of-go.md) | another release of Go could make a node crash (open) |
 | [L50 to L69](l50-narrowed-promises.md) | promises that had got narrower |
 | [L55](l55-stalled-disk-and-restart.md) | holds ended late after an outage (open after a reboot, with a proof) |
 | [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |
@@ -267,12 +269,14 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L76](l76-commit-by-the-view-before.md) | the simulator accepted a commit by the view before |
 | [L77 to L86](l77-loosened-tests.md) | a second look at tests that were changed |
 | [L83](l83-no-ballast-at-all.md) | with no ballast at all, overwrites took the room for elections |
+| [L87](l87-a-power-cut-to-the-identity.md) | a power cut could take back a node's identity |
 | [X7](x07-smart-by-one-command.md) | one TUTTI command made a stock client's connection smart |
 | [X8, X9 and X15](x08-rollouts-beside-dead-pods.md) | a rollout on Kubernetes did not wait for dead pods, nor an application for its sidecar |
 | [X10 and X11](x10-deployments.md) | two wrong assumptions of the deployments |
 | [X12 and X14](x12-exit-statuses-of-disks.md) | exit statuses, the ballast off Linux, and three small faults of a start |
 | [A18](a18-a-dead-cell-not-recorded.md) | a cell that died as a whole was not recorded as down |
 | [A20](a20-a-round-trip-that-grows.md) | a round trip that grows is taken for a queue (open) |
+| [T14](t14-unchecked-fixes.md) | four fixes had no test |
 | [T16](t16-a-freeze-outlasts-its-deadline.md) | a test of the box office failed on slower machines |
 
 ## The bugs of 47501fc

@@ -10,6 +10,16 @@
 
 **Test.** `gateway.TestSubscribersThatAreBehindTogetherPayForOneCopy`.
 
-**What is left.** Subscribers of different prefixes or users share no messages, so very many busy mirrors can still use up the memory together.
-
 **Cost.** A subscriber that is far behind gets more and smaller packets.
+
+## Subscribers of different prefixes
+
+These share no messages. We had 300 stalled subscribers each watch another prefix of the same keys. With values of up to 20 kB the prompt one stayed, in eight runs with 100 to 300 of them. With 100 and 400 kB it was disconnected, in one run each.
+
+**Cause.** One pipeline of ten such writes became 300 MB of backlogs, before any subscriber could show whether it read.
+
+**Fix.** Once all backlogs take 40 MiB, a mirror takes no further event while even its quickest subscriber is behind by more than the mirror's equal part of that. The changes wait on the nodes. A mirror whose subscriber reads goes on at once. The prompt one stayed in four runs of four. Choosing better whom to cut off was not tried, since at that moment they all look alike.
+
+**Test.** `gateway.TestABurstInManyMirrorsCutsOffNoSubscriberThatReads`.
+
+**Cost.** A node may give up on a mirror that waits for long, and its subscribers then get new snapshots. Each mirror can still take one change beyond its part, so a very large value under very many prefixes remains a limit, which the manual states.

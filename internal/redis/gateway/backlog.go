@@ -99,3 +99,36 @@ func (b *backlog) drop(runs int) {
 	clear(b.runs[:runs])
 	b.runs, b.fixed = b.runs[runs:], max(b.fixed-runs, 0)
 }
+
+// Different mirrors share nothing, so one burst of changes could fill the memory before anybody has had the time to show
+// that it reads. Beyond mostBacklogs, a mirror therefore leaves further changes with the nodes until its quickest subscriber has caught up.
+// A lone subscriber is cut off before that, at maxBehind.
+const mostBacklogs = maxBehind * 5 / 4
+
+// counting returns a subscriber's borrow that also keeps the sum of the backlogs.
+func (all *mirrors) counting(borrow func(bytes int) bool) func(bytes int) bool {
+	borrowed := 0
+	return func(bytes int) bool {
+		if !borrow(bytes) {
+			return false
+		}
+		all.backlogs.Add(int64(bytes - borrowed))
+		borrowed = bytes
+		return true
+	}
+}
+
+// outrunsSubscribers reports whether memory is short, and each of them is behind by more than the mirror's part of it.
+func (m *mirror) outrunsSubscribers() bool {
+	if m.all.backlogs.Load() <= mostBacklogs {
+		return false
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for s := range m.subscribers {
+		if !s.over && int64(s.backlog.lag) <= mostBacklogs/m.all.running.Load() {
+			return false
+		}
+	}
+	return true
+}

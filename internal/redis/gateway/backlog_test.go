@@ -3,7 +3,9 @@ package gateway
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/fair"
@@ -51,4 +53,46 @@ func TestSubscribersThatAreBehindTogetherPayForOneCopy(t *testing.T) {
 	if least := changes * len(key(0)); lent < least {
 		t.Errorf("the last one keeps over %d bytes alive, and pays for %d", least, lent)
 	}
+}
+
+func TestABurstInManyMirrorsCutsOffNoSubscriberThatReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const mirrors, changes, memory = 100, 20, 2 * mostBacklogs
+		ledger, value := fair.NewLedger(), bytes.Repeat([]byte("v"), 100_000)
+		all, begin := newMirrors(ledger), make(chan struct{})
+		burst := func(yield func(client.Event, error) bool) {
+			<-begin
+			defer func() { <-t.Context().Done() }()
+			for i := range changes {
+				if t.Context().Err() != nil || !yield(client.Event{Kind: client.Changes, Version: client.Version(i + 1), Items: []client.Change{{Key: "k", Value: value}}}, nil) {
+					return
+				}
+			}
+		}
+		var lent atomic.Int64
+		var prompt *subscription
+		for range mirrors {
+			m := &mirror{all: all, stop: func() {}, total: 1, ensembles: map[int]*mirrored{0: {items: map[string][]byte{}}}}
+			prompt = &subscription{mirror: m, charged: ledger.Open(fair.ClientID{}, nil), work: make(chan struct{}, 1), stages: []stage{following}}
+			loan := 0
+			prompt.borrow = all.counting(func(bytes int) bool {
+				more := int64(bytes - loan)
+				loan = bytes
+				return lent.Add(more) <= memory || more <= 0
+			})
+			m.subscribers = map[*subscription]struct{}{prompt: {}}
+			go m.run(t.Context(), burst)
+		}
+		synctest.Wait()
+		close(begin)
+		synctest.Wait()
+		got := 0
+		prompt.Run(t.Context(), func(messages []resp.Message) bool {
+			got += len(messages)
+			return got < changes
+		})
+		if got != changes || lent.Load() > memory {
+			t.Errorf("it got %d changes of %d, and all the backlogs take %d bytes", got, changes, lent.Load())
+		}
+	})
 }

@@ -3,14 +3,17 @@ package gateway
 import (
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -41,6 +44,8 @@ var (
 type mirrors struct {
 	memory  *fair.Pool
 	opening *fair.Queue
+	// running counts the mirrors, and backlogs is the memory of all their subscribers' backlogs.
+	running, backlogs atomic.Int64
 
 	mu    sync.Mutex // taken before a mirror's
 	known map[mirrorID]*mirror
@@ -128,7 +133,7 @@ func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(in
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s := newSubscription(m, now, charged, borrow)
+	s := newSubscription(m, now, charged, all.counting(borrow))
 	// A mirror that exists is paid for already, and the next shareOut gives the newcomer its part.
 	part := 0
 	if !known {
@@ -143,17 +148,21 @@ func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(in
 		all.known[id] = m
 		ctx, stop := context.WithCancel(context.Background())
 		m.stop = stop
-		go m.run(ctx)
+		go m.run(ctx, id.cluster.WatchWithin(ctx, id.prefix, m.grow))
 	}
 	return s, nil
 }
 
 // run follows the cluster until the last subscriber has left, or the client is closed.
-func (m *mirror) run(ctx context.Context) {
-	for event, err := range m.id.cluster.WatchWithin(ctx, m.id.prefix, m.grow) {
+func (m *mirror) run(ctx context.Context, events iter.Seq2[client.Event, error]) {
+	m.all.running.Add(1)
+	defer m.all.running.Add(-1)
+	for event, err := range events {
 		if err != nil {
 			m.fail(err)
 			return
+		}
+		for m.outrunsSubscribers() && wait.For(ctx, sendGap) {
 		}
 		if !m.apply(event) {
 			m.fail(errMirrorSize)

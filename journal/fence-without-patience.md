@@ -45,7 +45,7 @@ Only the chosen design was built.
 
 ## What it cost
 
-A command that is not part of a bulk load gets `NOTAPPLIED` if another connection's pipeline writes its key, and needs over 1.4 s to get there. A reader met that beside a caller who took 60 MB of replies at 30 MB/s before its `SET`. 0.3.0 answered at once, with the old value.
+A command that is not part of a bulk load gets `NOTAPPLIED` if another connection's pipeline writes its key, and needs over 1.4 s to get there. A reader met that beside a caller who took 60 MB of replies at 30 MB/s before its `SET`. 0.3.0 answered at once, with the old value. Two of 44 reads also met it in a later run of the first load below. This is R67, which `gateway.TestKnownR67AReadIsRefusedIfItsKeyIsWrittenAtTheEndOfALongPipeline` shows. By the proof above, it can only be traded for a refused write or a wrong answer.
 
 Five nodes, three gateways and the load shared four cores. Each figure is from one run.
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // slowWay is a node that the next request reaches only when it is let through.
@@ -263,6 +265,36 @@ func TestAReadHasNoPartOfADeepPipelineRefused(t *testing.T) {
 	}
 	reader.insist("GET {k}seat", "ann")
 	writer.expect(append(slices.Repeat([]string{"OK", "v"}, pairs-1), "OK")...)
+}
+
+func TestKnownR67AReadIsRefusedIfItsKeyIsWrittenAtTheEndOfALongPipeline(t *testing.T) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	n := stepped{newTestNode(l), slot.Of("k"), make(chan *kv.Request, maxRun)}
+	g := gatewayTo(t, n, l)
+	var hurry atomic.Bool
+	go func() {
+		for req := range n.held {
+			if !hurry.Load() {
+				time.Sleep(200 * time.Millisecond)
+			}
+			n.serve(req)
+		}
+	}()
+	writer, reader := call(t, g), call(t, g)
+	pipeline := append(slices.Repeat([]string{"SET k v", "GET k"}, 100), "SET {k}seat ann")
+	writer.send(pipeline...)
+	await(t, "the write has been taken in", func() bool { return g.fences("{k}seat") })
+	reader.send("GET {k}seat")
+	var failure error
+	if got := reader.reply(); strings.HasSuffix(got, errFenced.Text) {
+		failure = errors.New(got)
+	}
+	hurry.Store(true)
+	for range pipeline {
+		writer.reply()
+	}
+	knownbug.Expect(t, "R67", failure)
 }
 
 func TestAReadWaitsForTheEndOfAPipelineThatIsBeingAnswered(t *testing.T) {

@@ -51,7 +51,6 @@ type piped struct {
 	ahead     []*piped
 	// launched is set until it is recalled.
 	launched bool
-	recalled time.Duration
 	// loads has the keys that its connection has been loading at some time during its stay.
 	loads []string
 	// pace and launchedAt are those of the launch that led to its effect.
@@ -188,7 +187,7 @@ func (g *gateway) awaitCaller(c *convoy) {
 		c.from.stuckUntil = g.now + takes
 	}
 	for _, p := range c.waiting {
-		p.launched, p.recalled = false, g.now
+		p.launched = false
 		for _, wake := range g.fence.Recall(p.ticket, g.instant(g.now)) {
 			wake()
 		}
@@ -220,6 +219,7 @@ func (g *gateway) insist() {
 	g.awake(g.upTo(100*time.Millisecond), func() {
 		awaited := slices.DeleteFunc(slices.Clone(g.commands), func(p *piped) bool { return p.awaitedUntil == 0 })
 		wakes, again := g.fence.Insist(g.instant(g.now))
+		g.checkWaits(awaited)
 		if again {
 			g.insist()
 		}
@@ -227,7 +227,7 @@ func (g *gateway) insist() {
 			g.reach("command insists")
 			wake()
 		}
-		g.checkWaits(awaited)
+		g.checkDeadlines(awaited)
 	})
 }
 

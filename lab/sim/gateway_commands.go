@@ -172,15 +172,21 @@ func (g *gateway) noteLoads(p *piped) {
 	}
 }
 
-// checkWaits comes after the gateway has insisted for some commands.
+// checkDeadlines comes after the gateway has insisted for some commands, and has woken those that were due.
+func (g *gateway) checkDeadlines(awaited []*piped) {
+	for _, p := range awaited {
+		g.require(p.awaitedUntil == 0 || g.now < p.awaitedUntil || p.from.length > admission.Depth, "%v is at the fence though its time is up", p)
+	}
+}
+
+// checkWaits comes before it has woken any, since one that ends may uncover a stuck write.
 func (g *gateway) checkWaits(awaited []*piped) {
 	for _, p := range awaited {
-		if p.awaitedUntil == 0 {
+		if p.ticket.Stage() != admission.Waiting {
 			continue
 		}
-		g.require(g.now < p.awaitedUntil || p.from.length > admission.Depth, "%v is at the fence though its time is up", p)
 		g.require(slices.ContainsFunc(g.commands, func(w *piped) bool {
-			return w.isWrite() && !w.over && w.enteredAt != 0 && w != p && (g.now >= w.from.stuckUntil || w.launched || w.recalled == g.now)
+			return w.isWrite() && !w.over && w.enteredAt != 0 && w != p && (g.now >= w.from.stuckUntil || w.launched)
 		}), "%v is held up by writes that are stuck", p)
 	}
 }

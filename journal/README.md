@@ -179,7 +179,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S39 and L15](s39-revived-passwords.md) | a new root revived a revoked password |
 | [S40](s40-gateways-beside-nodes-that-lag.md) | a gateway refused good passwords beside nodes that lagged |
 | [S41](s41-one-nodes-wrongpass.md) | one node's WRONGPASS ended a Go watch |
-| [S42](s42-subscribers-charged-for-shared-messages.md) | stalled subscribers got a prompt one cut off (partly open) |
+| [S42](s42-subscribers-charged-for-shared-messages.md) | stalled subscribers got a prompt one cut off |
 | [S43](s43-leaders-without-a-root.md) | without a root, nodes sent clients to dead leaders for good |
 | [S44](s44-scripts-and-keys-that-end.md) | keys that ended spoiled every run of a script |
 | [S45 and R40](s45-snapshots-without-end.md) | two faults of the Go client's watches |

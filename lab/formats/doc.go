@@ -1,0 +1,5 @@
+// Package formats checks that records and messages are still encoded as each release encoded them. A new field passes
+// only if it changes nothing while it is unset. At a release, add its examples with
+//
+//	go test ./lab/formats -record 0.4.0
+package formats

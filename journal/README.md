@@ -270,6 +270,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L77 to L86](l77-loosened-tests.md) | a second look at tests that were changed |
 | [L83](l83-no-ballast-at-all.md) | with no ballast at all, overwrites took the room for elections |
 | [L87](l87-a-power-cut-to-the-identity.md) | a power cut could take back a node's identity |
+| [L87](l87-formats-without-a-version.md) | a format could change without its version |
 | [X7](x07-smart-by-one-command.md) | one TUTTI command made a stock client's connection smart |
 | [X8, X9 and X15](x08-rollouts-beside-dead-pods.md) | a rollout on Kubernetes did not wait for dead pods, nor an application for its sidecar |
 | [X10 and X11](x10-deployments.md) | two wrong assumptions of the deployments |

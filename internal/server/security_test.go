@@ -105,10 +105,12 @@ func TestSecuredCluster(t *testing.T) {
 	eventually(t, func() error { _, err := s.Node("n3").Views(t.Context()); return err })
 }
 
-// converse sends commands to every node, and returns the last reply, on which all must agree that do not redirect it. A write is forwarded.
+// converse sends commands to every node, and returns the last reply, on which all must agree.
+// A node may instead redirect a command that succeeds, but must itself refuse one that does not.
 func (s secured) converse(t *testing.T, c auth.Client, commands ...string) (reply string) {
 	eventually(t, func() error {
 		reply = ""
+		redirected := false
 		for _, addr := range s.Addrs() {
 			earlier := reply
 			conn, err := tls.Dial("tcp", addr, c.TLS)
@@ -122,10 +124,13 @@ func (s secured) converse(t *testing.T, c auth.Client, commands ...string) (repl
 				reply, _ = replies.ReadString('\n')
 			}
 			if strings.HasPrefix(reply, "-MOVED") {
-				reply = earlier
+				reply, redirected = earlier, true
 			} else if earlier != "" && reply != earlier || strings.Contains(reply, "NOTAPPLIED ") {
 				return fmt.Errorf("%s says %q, after %q", addr, reply, earlier)
 			}
+		}
+		if redirected && (reply == "" || reply[0] == '-') {
+			return fmt.Errorf("a node redirects a command to which the others reply %q", reply)
 		}
 		return nil
 	})

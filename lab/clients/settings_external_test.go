@@ -10,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
@@ -63,4 +64,21 @@ func TestKnownL22PhpredisTakesAWriteThatMayHaveAppliedForFalse(t *testing.T) {
 		}
 	}
 	knownbug.Expect(t, "L22", misread)
+}
+
+// The library looks for the new leader among the old one's replicas, and has no list of those if there are none.
+func TestKnownS51PhpredisFailsOnARedirectToANodeThatIsNotInItsMap(t *testing.T) {
+	t.Parallel()
+	s := newStall(t, phpredis, clusterAtNodes)
+	leadAll := func(leader *stubNode) {
+		routes := &meta.Routes{State: s.routes.State, Leaders: []meta.Route{{Node: leader.id}, {Node: leader.id}}}
+		for _, n := range s.nodes {
+			n.with(func() { n.routes = routes })
+		}
+	}
+	leadAll(s.nodes[0])
+	seat := s.open()
+	leadAll(s.nodes[1])
+	_, err := s.step("get", "ann", seat)
+	knownbug.Expect(t, "S51", err)
 }

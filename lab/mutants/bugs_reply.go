@@ -74,4 +74,8 @@ var replyBugs = []mutant{
 		[]edit{{"redis/resp", "if !isHeldUp(c, c.parsed) {", "if true {"}}},
 	{"steering-lookup-passes-redirect", "a lookup overtakes a command that has been redirected",
 		[]edit{{"redis/resp", "&& !l.lessons.has(at)", ""}}},
+	{"steering-delay-ends-lesson", "a node takes its own delay for the end of a pipeline that it has redirected",
+		[]edit{{"redis/resp", "return c.local.lessons.listened-time.Duration(r)", "return time.Since(c.server.started)-time.Duration(r)"}}},
+	{"steering-hides-newcomer", "a node forwards writes to a leader that its client's map may lack",
+		[]edit{{"redis/resp", "case c.server.tenures.isNewcomer(routes, at, now) &&", "case false &&"}}},
 }

@@ -24,6 +24,12 @@ func (c *Core) Routes() *meta.Routes {
 		routes.Stranded = routes.Stranded && h.Route().Node == 0
 	}
 	if last := c.lastRoutes; last == nil || last.State != routes.State || last.Stranded != routes.Stranded || !slices.Equal(last.Leaders, routes.Leaders) {
+		routes.Boots = make(map[quorum.NodeID]quorum.Boot)
+		for _, h := range c.hosted {
+			if leader := h.Route().Node; leader != 0 {
+				routes.Boots[leader] = c.env.Leases.Neighbour(leader).Boot
+			}
+		}
 		c.lastRoutes = routes
 	}
 	c.routes.Store(c.lastRoutes)

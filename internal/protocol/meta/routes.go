@@ -41,6 +41,8 @@ type Routes struct {
 	Leaders []Route
 	// Stranded is set if the node has peers, and none of them can reach a leader or a majority.
 	Stranded bool
+	// Boots has that of each node that leads one of this node's peers, as of the last change of a route. It may be zero.
+	Boots map[quorum.NodeID]quorum.Boot
 }
 
 // Route names the node that leads an ensemble or, failing that, is next in succession.

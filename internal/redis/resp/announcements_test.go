@@ -1,9 +1,12 @@
 package resp
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // announce returns a token for the slot of the key a.
@@ -40,11 +43,43 @@ func TestAnyRequestOfItsSlotVoidsAnAnnouncement(t *testing.T) {
 	c.writeUnder(third, "OK")
 }
 
-func TestNothingIsForwardedToALeaderThatKnowsNoAnnouncements(t *testing.T) {
+// startBesideOldLeader gives the key a to a node of the first cluster version.
+func startBesideOldLeader(t *testing.T) *fixture {
 	f := start(t, Config{})
 	f.node.Meta().Node(other).Versions = compat.FirstStanding
 	f.node.giveAway(3)
+	return f
+}
+
+func TestNothingIsForwardedToALeaderThatKnowsNoAnnouncements(t *testing.T) {
+	f := startBesideOldLeader(t)
 	f.dial().script("SET a 1 => MOVED...")
-	f.dial().watcher().script("WATCH a => NOTAPPLIED the slot's leader runs an earlier release...\nUNWATCH => OK\nGET a => MOVED...")
+	f.dial().script("HELLO 3 SETNAME keeps-watch => map...\nWATCH a" + oldLeader + "UNWATCH => OK\nGET a => MOVED...")
+	f.dial().watcher().script("WATCH a => MOVED...\nGET a => NOTAPPLIED...\nMULTI => OK\nSET a 1 => QUEUED\nEXEC => nil")
 	f.expectForwarded()
+}
+
+const (
+	oldLeader = " => NOTAPPLIED the slot's leader runs an earlier release...\n"
+	asGoRedis = naming + "\nCLIENT SETINFO LIB-NAME go-redis(,go1.26) => OK\n"
+)
+
+// The library sends no UNWATCH after EXEC, so nothing on that connection may be redirected.
+func TestGoRedisLearnsOfAnOldLeaderOnANewConnection(t *testing.T) {
+	f := startBesideOldLeader(t)
+	c := f.dial()
+	c.script(asGoRedis + "WATCH b => OK\nMULTI => OK\nEXEC => []\nGET a" + oldLeader)
+	c.expect("closed")
+	f.dial().script(asGoRedis + "GET a => MOVED...")
+}
+
+func TestKnownR64GoRedisIsRefusedBesideAnOldLeaderIfItOnlyWatches(t *testing.T) {
+	c := startBesideOldLeader(t).dial()
+	c.script(asGoRedis)
+	c.send("WATCH a")
+	var stuck error
+	if reply := c.reply(); strings.HasPrefix(reply, "NOTAPPLIED") {
+		stuck = errors.New("WATCH is neither served nor redirected: " + reply)
+	}
+	knownbug.Expect(t, "R64", stuck)
 }

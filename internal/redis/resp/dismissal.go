@@ -33,8 +33,10 @@ type dismissal struct {
 	routes *meta.Routes
 	choice int
 	// stranded is set if that was the cause.
-	stranded        bool
-	began, lastUsed time.Time
+	stranded bool
+	began    time.Time
+	// lastUsed is nil until a stranded node has redirected the connection.
+	lastUsed *lastRedirect
 	// inputs counts the times that input has been read since. Every other one is refused, so that no client is sent round for ever.
 	inputs int
 }
@@ -49,7 +51,7 @@ func (d *dismissal) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 		return nil
 	}
 	mayRedirect, to := mayBeRedirected(c), d.destination(s.Backend.Self(), at)
-	if earlier, bound := c.local.lessons.bySlot[at]; bound && !earlier.isQuiet(c.forwarder.received) {
+	if earlier, bound := c.local.lessons.bySlot[at]; bound && !earlier.lastUsed.isPast(c) {
 		mayRedirect = mayRedirect && to == earlier.to
 	}
 	switch now := time.Now(); {
@@ -59,12 +61,12 @@ func (d *dismissal) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 		return failures[kv.Electing]
 	case !d.stranded:
 	case !routes.Stranded || now.Sub(d.began) > choiceLasts:
-		c.quitting = c.quitting || now.Sub(d.lastUsed) > quietAfterRedirect
+		c.quitting = c.quitting || d.lastUsed == nil || d.lastUsed.isPast(c)
 		return failures[kv.NoQuorum]
 	case !mayRedirect || d.inputs%2 == 1 || to == s.Backend.Self():
 		return failures[kv.NoQuorum]
 	default:
-		d.lastUsed = now
+		d.lastUsed = new(redirectedNow(c))
 	}
 	return s.redirect(d.routes.State, at, to)
 }

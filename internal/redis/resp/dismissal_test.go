@@ -64,7 +64,7 @@ func TestNothingRunsBehindARedirectThoughTheNodeLeadsAgain(t *testing.T) {
 	f.node.strand()
 	c.script("SET b 0 => NOTAPPLIED...\nSET b 1 => MOVED...")
 	f.node.with(func() { f.node.routes, f.node.outcome = leading, kv.Done })
-	time.Sleep(2 * quietAfterRedirect)
+	f.runFor(2 * quietAfterRedirect)
 	c.send("GET b", "SET b 2")
 	c.expect("CLUSTERDOWN_NOTAPPLIED...", "closed")
 	f.dial().script("GET b => nil")
@@ -78,5 +78,5 @@ func TestANodeThatIsStoppingRedirectsForGood(t *testing.T) {
 	f.Dismiss()
 	c.script("SET a 1" + moved + "SET b 1 => OK")
 	f.node.with(func() { f.node.routes = leading })
-	c.script("SET a 2" + moved + "GET a" + moved + "MULTI => OK\nSET a 3" + moved + "EXEC => EXECABORT...")
+	c.script("SET a 2" + moved + "GET a" + moved + "CAS.WAIT 0 a 0" + moved + "MULTI => OK\nSET a 3" + moved + "EXEC => EXECABORT...")
 }

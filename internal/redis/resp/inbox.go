@@ -78,7 +78,7 @@ func (in *inbox) read() *wire.Error {
 		return nil
 	}
 	c.budget.member.Stop()
-	n, err := c.socket.Read(in.input[len(in.input):cap(in.input)])
+	n, err := listen(c, in.input[len(in.input):cap(in.input)])
 	c.budget.member.Start()
 	c.budget.member.Charge(perWaking + time.Duration(n)*perInputByte)
 	closed := err == io.EOF

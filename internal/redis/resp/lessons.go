@@ -14,6 +14,7 @@ import (
 // Most cluster clients reload their map only after a redirect. With none, they would pay for a hop for ever, and their scans would
 // leave out a node that was down when they last looked. So once a leader has settled, a connection that still needs forwarding is
 // given a lesson: one slot is redirected, with all of its later commands, so none of those overtakes the first.
+// A leader that such a map may lack is not given time to settle.
 // If this node's peer is adrift, a lesson names another peer, which may be on the larger side of a partition.
 
 const (
@@ -38,15 +39,18 @@ type lessons struct {
 	since  time.Time
 	bySlot map[int]lesson
 	swept  time.Time
+	// listened is for how long the connection has waited for input since it was first redirected.
+	listened time.Duration
 	// refers changes with each input that meets a peer which is adrift, so that no client is sent round for ever.
 	refers   bool
 	adriftAt time.Time
 }
 
 type lesson struct {
-	to              quorum.NodeID
-	began, lastUsed time.Time
-	adrift          bool
+	to       quorum.NodeID
+	began    time.Time
+	lastUsed lastRedirect
+	adrift   bool
 }
 
 // holds reports whether the lesson's redirect is still the one to give.
@@ -58,11 +62,9 @@ func (l lesson) holds(route meta.Route, now time.Time) bool {
 }
 
 // lapsed reports whether the slot may be served again. It must be in the end, since the node that the lesson names may have died.
-func (l lesson) lapsed(route meta.Route, now time.Time) bool {
-	return !l.holds(route, now) && l.isQuiet(now)
+func (l lesson) lapsed(c *conn, route meta.Route) bool {
+	return !l.holds(route, c.forwarder.received) && l.lastUsed.isPast(c)
 }
-
-func (l lesson) isQuiet(now time.Time) bool { return now.Sub(l.lastUsed) > quietAfterRedirect }
 
 // check returns a redirect or a refusal, unless the request in hand may be served.
 func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
@@ -73,8 +75,11 @@ func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 	if !away && !route.Adrift && !bound {
 		return nil
 	}
-	mayRedirect := mayBeRedirected(c)
-	if bound && (l.lapsed(route, now) || !mayRedirect && l.isQuiet(now)) {
+	mayRedirect := mayBeRedirected(c) || !takesAnnouncements(routes, at) && opensWatch(c)
+	if away && !mayRedirect {
+		noteMigration(c, routes, at)
+	}
+	if bound && (l.lapsed(c, route) || !mayRedirect && l.lastUsed.isPast(c)) {
 		delete(all.bySlot, at)
 		l, bound = lesson{}, false
 	}
@@ -84,13 +89,15 @@ func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 	switch {
 	case bound:
 	case route.Adrift:
-		if mayRedirect && all.refers && node.Confirmed() && all.haveRoom(routes, now) {
+		if mayRedirect && all.refers && node.Confirmed() && all.haveRoom(c, routes) {
 			l = lesson{to: otherPeer(routes, at, node.Self(), rand.Int()), began: now, adrift: true}
 		}
 	case !away:
 	case !takesAnnouncements(routes, at) && !mayRedirect:
+		// Without notices, go-redis can learn only from a read on a connection that has not watched.
+		c.quitting = c.quitting || isGoRedis(c) && !c.guard.takesNotices
 		return ErrOldLeader
-	case !takesAnnouncements(routes, at), mayRedirect && all.isDue(c, routes, at, first) && all.haveRoom(routes, now):
+	case !takesAnnouncements(routes, at), mayRedirect && all.isDue(c, routes, at, first) && all.haveRoom(c, routes):
 		l.to, all.routes = route.Node, nil
 	}
 	switch {
@@ -107,7 +114,7 @@ func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 	if all.bySlot == nil {
 		all.bySlot = make(map[int]lesson)
 	}
-	l.lastUsed = now
+	l.lastUsed = redirectedNow(c)
 	all.bySlot[at] = l
 	return c.server.redirect(routes.State, at, l.to)
 }
@@ -122,6 +129,8 @@ func (all *lessons) isDue(c *conn, routes *meta.Routes, at int, first bool) bool
 	switch {
 	case c.local.steering.forwarding.Load() > 0:
 		return false // With a new map, the client's next commands could overtake those.
+	case c.server.tenures.isNewcomer(routes, at, now) && !c.local.staysOn(at):
+		return true // The client would not look there for the keys that it writes.
 	case !c.call.Spec.Writes && !c.inMulti():
 		return first || lasted >= settledAfter // A new connection's first read may be asking who leads.
 	case all.readsAhead && lasted >= settledAfter:
@@ -131,9 +140,9 @@ func (all *lessons) isDue(c *conn, routes *meta.Routes, at int, first bool) bool
 	return onceOwn && lasted >= lessonAfter || now.Sub(all.since) >= lessonAfter
 }
 
-func (all *lessons) haveRoom(routes *meta.Routes, now time.Time) bool {
-	if len(all.bySlot) >= mostLessons && now.Sub(all.swept) > quietAfterRedirect {
-		maps.DeleteFunc(all.bySlot, func(at int, l lesson) bool { return l.lapsed(routeOf(routes, at), now) })
+func (all *lessons) haveRoom(c *conn, routes *meta.Routes) bool {
+	if now := c.forwarder.received; len(all.bySlot) >= mostLessons && now.Sub(all.swept) > quietAfterRedirect {
+		maps.DeleteFunc(all.bySlot, func(at int, l lesson) bool { return l.lapsed(c, routeOf(routes, at)) })
 		all.swept = now
 	}
 	return len(all.bySlot) < mostLessons

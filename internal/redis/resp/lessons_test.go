@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
@@ -56,8 +57,8 @@ func TestASlotThatIsAdriftIsReferredToOnePeer(t *testing.T) {
 	c, redirects := f.dial(), map[string]bool{}
 	for range 8 {
 		c.script("SET b 1 => NOTAPPLIED too few...")
-		c.send("SET b 2", "SET b 3")
-		redirects[c.reply()], redirects[c.reply()] = true, true
+		c.send("CAS.WAIT 0 b 0", "SET b 2", "SET b 3")
+		redirects[c.reply()], redirects[c.reply()], redirects[c.reply()] = true, true, true
 	}
 	if len(redirects) != 1 || !redirects["MOVED 3300 10.0.0.2:7379"] && !redirects["MOVED 3300 10.0.0.3:7379"] {
 		t.Errorf("every other pipeline is answered %v", redirects)
@@ -76,6 +77,7 @@ func TestOneReadCorrectsAnOldMapOnceTheLeaderHasSettled(t *testing.T) {
 	f.dial().script("GET a => MOVED...")
 	f.awaitTenure(settledAfter)
 	reader.script("GET a => MOVED...")
+	early.script("CAS.WAIT 0 a 0 => MOVED...")
 	mixer := f.dial()
 	mixer.send("SET a 1", "GET a")
 	mixer.expect("MOVED...", "MOVED...")
@@ -97,27 +99,89 @@ func TestAClientWithAnOldMapIsRedirectedInTheEndAndNotOvertaken(t *testing.T) {
 	c.script("SET a 3 => OK")
 }
 
-// The two writes are one pipeline, whose second packet is late.
-func TestKnownW18APipelineThatStallsBetweenARedirectAndAChangeOfLeaderLosesItsOrder(t *testing.T) {
+// The writes are one pipeline, which its client sends slowly.
+func TestKnownW18ASlowPipelineThatMeetsARedirectAndAChangeOfLeaderLosesItsOrder(t *testing.T) {
 	c, _ := taught(t)
-	time.Sleep(2 * quietAfterRedirect)
-	c.send("SET a 2")
 	var wrong error
-	if c.reply() == "OK" {
-		wrong = errors.New("a write has applied before the client could send an earlier one again")
+	for end := time.Now().Add(patienceOfTest); wrong == nil && time.Now().Before(end); {
+		time.Sleep(quietAfterRedirect / 5)
+		if c.send("SET a 2"); c.reply() == "OK" {
+			wrong = errors.New("a write has applied before the client could send an earlier one again")
+		}
 	}
 	knownbug.Expect(t, "W18", wrong)
 }
 
-// The client's map has only this node, since the other was down when it looked.
-func TestKnownW90AClientWithAnOldMapDoesNotCountAKeyThatItHasJustWritten(t *testing.T) {
+// restartOther has the other node lead the key a again, after a restart so quick that the server has not seen it leave.
+func (f *fixture) restartOther() {
+	for _, boot := range []quorum.Boot{1, 2} {
+		var routes meta.Routes
+		f.node.with(func() {
+			routes = *f.node.routes
+			routes.Boots, f.node.routes = map[quorum.NodeID]quorum.Boot{other: boot}, &routes
+		})
+		if boot == 1 {
+			f.await("the server has seen the routes", func() bool {
+				known := f.tenures.latest.Load()
+				return known != nil && known.routes == &routes
+			})
+		}
+	}
+}
+
+// Forwarded, the write would go to a node that the client's scans leave out.
+func TestTheFirstWriteForALeaderThatHasRestartedCorrectsTheMap(t *testing.T) {
+	f := start(t, Config{})
+	f.node.giveAway(3)
+	f.restartOther()
+	f.dial().script("SET a 1 => MOVED...")
+}
+
+func TestALeaderIsANewcomerOnlyIfMapsMayLackIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		idle       time.Duration
+		down, want bool
+		boot       quorum.Boot
+	}{
+		"briefly idle": {idle: time.Second, boot: 1},
+		"long idle":    {idle: time.Minute, boot: 1, want: true},
+		"down":         {idle: time.Second, boot: 1, down: true, want: true},
+		"restarted":    {idle: time.Second, boot: 2, want: true},
+	} {
+		routes := func(leader quorum.NodeID, boot quorum.Boot, down bool) *meta.Routes {
+			state, _ := new(meta.State).Merge(meta.Delta{Records: []meta.Record{&meta.Cluster{Ensembles: 1}, &meta.Node{ID: self}, &meta.Node{ID: other, Down: down}}})
+			return &meta.Routes{State: state, Leaders: []meta.Route{{Node: leader}}, Boots: map[quorum.NodeID]quorum.Boot{leader: boot}}
+		}
+		var all tenures
+		now, back := time.Now(), routes(other, c.boot, false)
+		all.observe(routes(other, 1, false), self, now)
+		all.observe(routes(self, 0, c.down), self, now)
+		now = now.Add(c.idle)
+		got := []bool{all.isNewcomer(back, 0, now)}
+		all.observe(back, self, now)
+		got = append(got, all.isNewcomer(back, 0, now.Add(lessonAfter)), all.isNewcomer(back, 0, now.Add(time.Minute)))
+		if want := []bool{c.want, c.want, false}; !slices.Equal(got, want) {
+			t.Errorf("%s: at once, soon and much later, the answers are %v, want %v", name, got, want)
+		}
+	}
+}
+
+// The client's map has only this node. Its commands overlap, so a redirect could change their order.
+func TestKnownW90ABusyClientWithAnOldMapDoesNotCountAKeyThatItHasJustWritten(t *testing.T) {
 	f := start(t, Config{})
 	f.node.giveAway(3)
 	c := f.dial()
-	c.send("SET a 1", "DBSIZE")
+	f.onward.stall(true)
+	c.send("SET a 1")
+	f.expectForwarded("SET a 1")
+	f.restartOther()
+	c.send("SET a 2", "DBSIZE")
+	f.expectForwarded("SET a 2")
+	f.onward.stall(false)
+	c.expect("forwarded", "forwarded")
 	var wrong error
-	if written, count := c.reply(), c.reply(); written == "forwarded" && count == "0" {
-		wrong = errors.New("the write was forwarded, no redirect corrected the map, and the count leaves the key out")
+	if c.reply() == "0" {
+		wrong = errors.New("the writes were forwarded, no redirect corrected the map, and the count leaves the key out")
 	}
 	knownbug.Expect(t, "W90", wrong)
 }

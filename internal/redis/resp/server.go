@@ -150,7 +150,7 @@ func NewServer(c Config) *Server {
 	s.turnstiles.ledger = c.Ledger
 	if c.Embed != nil && s.isNode() {
 		s.onward = c.Embed(s)
-		go s.tenures.follow(s.life, c.Backend)
+		go s.helm.follow(s.life, c.Backend)
 	}
 	return s
 }

@@ -31,6 +31,7 @@ type helm struct {
 	forwardedWrites forwardedWrites
 	heldWrites      heldWrites
 	tenures         tenures
+	runningTime     runningTime
 	leaving         atomic.Bool // set by Dismiss
 }
 

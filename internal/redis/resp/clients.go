@@ -78,8 +78,6 @@ func serveClient(c *conn, args command.Args) *wire.Error {
 		return listClients(c, args[2:])
 	case wire.Is(args[1], "kill") && len(args) > 2:
 		return killClients(c, args[2:])
-	case wire.Is(args[1], "maint_notifications") && len(args) > 2 && wire.Is(args[2], "on"):
-		return askForNotices(c, args)
 	case wire.Is(args[1], "setinfo") && len(args) == 4 && wire.Is(args[2], "lib-name"):
 		c.card.library = strings.ReplaceAll(printable(args[3]), " ", "_")
 	}

@@ -54,8 +54,6 @@ type guard struct {
 	overlapped int
 	// hasWatched is set from WATCH to UNWATCH.
 	hasWatched bool
-	// takesNotices is set by askForNotices.
-	takesNotices bool
 }
 
 // noteHandshake is told whether all that the connection has sent is its library's handshake.

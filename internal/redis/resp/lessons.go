@@ -76,9 +76,6 @@ func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 		return nil
 	}
 	mayRedirect := mayBeRedirected(c) || !takesAnnouncements(routes, at) && opensWatch(c)
-	if away && !mayRedirect {
-		noteMigration(c, routes, at)
-	}
 	if bound && (l.lapsed(c, route) || !mayRedirect && l.lastUsed.isPast(c)) {
 		delete(all.bySlot, at)
 		l, bound = lesson{}, false
@@ -94,8 +91,8 @@ func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 		}
 	case !away:
 	case !takesAnnouncements(routes, at) && !mayRedirect:
-		// Without notices, go-redis can learn only from a read on a connection that has not watched.
-		c.quitting = c.quitting || isGoRedis(c) && !c.guard.takesNotices
+		// go-redis can learn only from a read on a connection that has not watched. Its declaration makes a close safe.
+		c.quitting = c.quitting || isGoRedis(c)
 		return ErrOldLeader
 	case !takesAnnouncements(routes, at), mayRedirect && all.isDue(c, routes, at, first) && all.haveRoom(c, routes):
 		l.to, all.routes = route.Node, nil

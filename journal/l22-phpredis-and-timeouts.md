@@ -7,7 +7,8 @@
 | `Redis`, at a gateway | throws | throws |
 | `RedisCluster`, at a gateway or a node | **false**, and `getLastError` gives `TIMEOUT` | throws |
 
-**The cause.** That client throws only on an error that begins with `CLUSTERDOWN`, or on a broken connection.
+**The cause.** That client throws only on an error that begins with `CLUSTERDOWN`, or on a broken connection. Its source (`cluster_check_response` and `cluster_send_command` in 5.3.7) has one more way, an error that begins with `MOVED` or `ASK` and names no address.
+All go by the first bytes of the reply, so no reply can both make it throw and begin with `TIMEOUT`.
 
 **Why it is open.** It opens a connection with no word of its own, as do redis-py 4, redis-rb 4 and programs on a bare socket. So all of them must get the same reply to the same write. None of these was built.
 

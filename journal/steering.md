@@ -71,10 +71,10 @@ A leader of 0.3.0 knows no announcements, so its slots are redirected. Gateways 
 
 ## What is left
 
-- A lesson lapses by a timer, and nothing else can end it. A late packet of the old pipeline and a new command are the same bytes at the same time, and only the dead leader knew whether the redirect had been followed. The node must serve both, refuse both for ever, or close. So a pipeline still loses its order if it is redirected by one, the leader changes, and it is still being sent half a second later. An independent test showed that it need not stall. Refusing until the connection is quiet would shut a busy client out for ever. `resp.TestKnownW18APipelineThatStallsBetweenARedirectAndAChangeOfLeaderLosesItsOrder` shows it.
+- A lesson lapses by a timer, and nothing else can end it. A late packet of the old pipeline and a new command are the same bytes at the same time, and only the dead leader knew whether the redirect had been followed. The node must serve both, refuse both for ever, or close. So a pipeline still loses its order if it is redirected by one, the leader changes, and it is still being sent half a second later. An independent test showed that it need not stall. Refusing until the connection is quiet would shut a busy client out for ever. `resp.TestKnownW18ASlowPipelineThatMeetsARedirectAndAChangeOfLeaderLosesItsOrder` shows it. [The node's own delays](w18-delays-of-the-node.md) no longer count.
 - A library that changes its map between two commands for which it has not waited puts them on two connections. No server can order those. An independent test saw that in 3 or 4 of 9,000 pipelines of ioredis during partitions, about as often as with 0.3.0, and never while peers that were adrift referred nobody. Referring only to peers that lead something may help, and is untried.
-- go-redis sends no `UNWATCH` after `EXEC`, so its `keeps-watch` connections are never redirected. Beside a leader of 0.3.0 they are refused until it reloads its map, which is R64.
-- For a second after a node has begun to lead, or five for a client that only writes, a scan can miss keys that the same client has just written there.
+- go-redis sends no `UNWATCH` after `EXEC`, so its `keeps-watch` connections are never redirected. Beside a leader of 0.3.0 they are refused until it reloads its map, which is [R64](r64-watchers-beside-an-old-leader.md).
+- For a second after a node has begun to lead, or five for a client that only writes, a scan can miss keys that the same client has just written there. [W90](w90-leaders-that-maps-lack.md) has since narrowed that.
 - The leader charges forwarded commands to their user, and to the forwarding node's address. Without passwords, a client can so pass for several, as it can through several gateways.
 
 ## What it cost

@@ -75,7 +75,8 @@ var replyBugs = []mutant{
 	{"steering-lookup-passes-redirect", "a lookup overtakes a command that has been redirected",
 		[]edit{{"redis/resp", "&& !l.lessons.has(at)", ""}}},
 	{"steering-delay-ends-lesson", "a node takes its own delay for the end of a pipeline that it has redirected",
-		[]edit{{"redis/resp", "return c.local.lessons.listened-time.Duration(r)", "return time.Since(c.server.started)-time.Duration(r)"}}},
+		[]edit{{"redis/resp", "return c.local.lessons.listened-time.Duration(r)", "return time.Since(c.server.started)-time.Duration(r)"},
+			{"redis/resp", "lastRedirect(c.local.lessons.listened)", "lastRedirect(time.Since(c.server.started))"}}},
 	{"steering-hides-newcomer", "a node forwards writes to a leader that its client's map may lack",
 		[]edit{{"redis/resp", "case c.server.tenures.isNewcomer(routes, at, now) &&", "case false &&"}}},
 }

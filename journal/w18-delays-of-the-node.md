@@ -1,0 +1,22 @@
+# W18: a node took its own delay for the end of a pipeline
+
+**Found by** an independent test under random faults. A command ran after an earlier one of its slot had been redirected, though the client had sent its whole pipeline within 60 ms.
+
+**The cause.** A [lesson](steering.md) lapsed half a second after its last redirect, by the clock. The rest of the pipeline could lie in the socket for that long, while the node was paused or the connection waited for a commit.
+
+**The fix.** Only the time counts in which the connection waits for input, and a pause of the process counts as 125 ms at most. The close of a stranded node's connections goes by the same measure.
+`resp.TestALessonDoesNotLapseWhileThePipelineLiesInTheSocket` fails without that. The random faults then showed no such command in 24,000 pipelines, half of them beside nodes of 0.3.0. That says little, since it was always rare.
+
+**What it cost.** A connection that the node hardly keeps up with is refused that slot for longer, if the leader changes just after a redirect.
+
+## Why nodes still redirect
+
+A node that has redirected a command, and leads again, must in the end serve that slot, refuse it for ever, or close the connection. Each goes wrong for some client. Only never redirecting avoids the choice, and we weighed that again.
+
+- Clients would stay on the smaller side of a partition, since a node that is cut off can forward nothing.
+- Nothing can be [forwarded to a leader of 0.3.0](r64-watchers-beside-an-old-leader.md).
+- [Scans could not be made right](w90-leaders-that-maps-lack.md).
+- Libraries also reload their maps by timers and after errors, and then put one key's commands on two connections. So W18 would remain.
+
+We also thought of letting each refusal renew the lesson, so that a slow pipeline is refused to its end. But a client that shares one connection among many callers sends the same bytes, and would lose a busy slot for good.
+A limit on that is only a longer timer, and a longer outage. It was not built.

@@ -102,3 +102,5 @@ A client now takes a second to learn a new map. Nodes keep their stock clients' 
 
 On real processes, pipelines of up to 600 reads, writes, scripts and transactions went through handovers, pauses, a kill and the loss of a majority, once with two nodes of 0.3.0. None of about 900,000 replies was out of order.
 That run came before the lessons. Under the race detector it found one race, on a bounced request's cost.
+
+The steering stays out of the simulator, because it runs on connections' goroutines and blocks them. It would first have to become a state machine without I/O, and a model of it would check only the model.

@@ -1,11 +1,14 @@
 # W18: a node took its own delay for the end of a pipeline
 
-**Found by** an independent test under random faults. A command ran after an earlier one of its slot had been redirected, though the client had sent its whole pipeline within 60 ms.
+**Found by** an independent test under random faults. A command ran after an earlier one of its slot had been redirected.
 
-**The cause.** A [lesson](steering.md) lapsed half a second after its last redirect, by the clock. The rest of the pipeline could lie in the socket for that long, while the node was paused or the connection waited for a commit.
+**One cause.** A [lesson](steering.md) lapsed half a second after its last redirect, by the clock. The rest of the pipeline could lie in the socket for that long, while the node was paused or the connection waited for a commit.
 
 **The fix.** Only the time counts in which the connection waits for input, and a pause of the process counts as 125 ms at most. The close of a stranded node's connections goes by the same measure.
-`resp.TestALessonDoesNotLapseWhileThePipelineLiesInTheSocket` fails without that. The random faults then showed no such command in 24,000 pipelines, half of them beside nodes of 0.3.0. That says little, since it was always rare.
+`resp.TestALessonDoesNotLapseWhileThePipelineLiesInTheSocket` fails without that.
+
+**A wrong guess.** We took that for the cause of the test's sightings, since it sends a pipeline in 60 ms. But they went on after the fix. In all 11 that we timed, the starved *client* had taken over a second, which is the part of W18 that stays.
+Side by side on four overloaded cores, the old code had 24 in 23,000 pipelines, and the new had 16 in 21,000. With more room, the new had 3 in 80,000.
 
 **What it cost.** A connection that the node hardly keeps up with is refused that slot for longer, if the leader changes just after a redirect.
 

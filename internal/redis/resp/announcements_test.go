@@ -54,8 +54,10 @@ func startBesideOldLeader(t *testing.T) *fixture {
 func TestNothingIsForwardedToALeaderThatKnowsNoAnnouncements(t *testing.T) {
 	f := startBesideOldLeader(t)
 	f.dial().script("SET a 1 => MOVED...")
-	f.dial().script("HELLO 3 SETNAME keeps-watch => map...\nWATCH a" + oldLeader + "UNWATCH => OK\nGET a => MOVED...")
-	f.dial().watcher().script("WATCH a => MOVED...\nGET a => NOTAPPLIED...\nMULTI => OK\nSET a 1 => QUEUED\nEXEC => nil")
+	c := f.dial().watcher()
+	c.script("WATCH a" + oldLeader)
+	c.expect("closed")
+	f.dial().watcher().script("GET a => MOVED...")
 	f.expectForwarded()
 }
 

@@ -136,15 +136,9 @@ func (s *session) watching() bool { return s.multi != nil && s.multi.followsWatc
 // its last attempt at a watched transaction ends in one, even after EXEC has replied null. So unless the library is known to
 // be another, all up to UNWATCH counts as part of that.
 func mayBeRedirected(c *conn) bool {
-	return !c.watching() && !(c.guard.declared && c.guard.hasWatched && mayBeGoRedis(c))
+	mayBeGoRedis := c.card.library == "" || strings.HasPrefix(c.card.library, "go-redis")
+	return !c.watching() && !(c.guard.declared && c.guard.hasWatched && mayBeGoRedis)
 }
-
-func isGoRedis(c *conn) bool    { return strings.HasPrefix(c.card.library, "go-redis") }
-func mayBeGoRedis(c *conn) bool { return c.card.library == "" || isGoRedis(c) }
-
-// opensWatch reports whether the call in hand is a WATCH that its library can take elsewhere. That leaves a failed watch
-// behind, so it is redirected only if it would otherwise be refused.
-func opensWatch(c *conn) bool { return c.call.Spec == watchHandler.Spec && !mayBeGoRedis(c) }
 
 // graceEnd returns until when a server that is shutting down goes on serving the connection.
 func (s *session) graceEnd(server *Server) time.Time {

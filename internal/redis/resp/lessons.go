@@ -75,7 +75,7 @@ func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 	if !away && !route.Adrift && !bound {
 		return nil
 	}
-	mayRedirect := mayBeRedirected(c) || !takesAnnouncements(routes, at) && opensWatch(c)
+	mayRedirect := mayBeRedirected(c)
 	if bound && (l.lapsed(c, route) || !mayRedirect && l.lastUsed.isPast(c)) {
 		delete(all.bySlot, at)
 		l, bound = lesson{}, false
@@ -91,8 +91,8 @@ func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 		}
 	case !away:
 	case !takesAnnouncements(routes, at) && !mayRedirect:
-		// go-redis can learn only from a read on a connection that has not watched. Its declaration makes a close safe.
-		c.quitting = c.quitting || isGoRedis(c)
+		// After a close, a library reloads its map, or at least reads on a connection that may be redirected. The declaration makes that safe.
+		c.quitting = c.quitting || c.guard.declared
 		return ErrOldLeader
 	case !takesAnnouncements(routes, at), mayRedirect && all.isDue(c, routes, at, first) && all.haveRoom(c, routes):
 		l.to, all.routes = route.Node, nil

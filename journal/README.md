@@ -110,6 +110,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W13](w13-writes-that-a-node-holds.md) | a read passed a write that was waiting for its turn (partly open) |
 | [W14](w14-declarations-by-hand.md) | a declaration by hand was lost with its connection (partly open) |
 | [W14 and L12](w14-shared-connections.md) | the other ways to lose a watch (partly open) |
+| [W18](w18-delays-of-the-node.md) | a node took its own delay for the end of a pipeline, and why nodes still redirect |
 | [W30 and L5](w30-lost-decisions.md) | a refused request was applied when its home was lost (partly open) |
 | [W31](w31-moves-that-had-finished.md) | a new root called off moves that the old one had finished |
 | [W32](w32-asyncio-loses-its-watch.md) | redis.asyncio lost its watch when a read was cancelled |
@@ -160,6 +161,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W85](w85-backup-of-closed-slots.md) | a backup of closed slots passed for a complete one |
 | [W86](w86-resolve-hides-timers.md) | `tutti resolve` showed a confirm as no change |
 | [W87](w87-write-behind-reads.md) | a write behind reads survived a long pause |
+| [W90](w90-leaders-that-maps-lack.md) | a scan left out a node to which the client had just written (partly open) |
 | [W91](w91-hang-ups-in-the-kernel.md) | a write applied after its client had hung up, since the kernel still held the FIN |
 | [W92](w92-resend-whose-home-was-lost.md) | a resend whose request key was lost was told that nothing had changed (partly open) |
 | [S7, L29 and L35](s07-l29-l35-left-open.md) | why the first election and short lists stay as they are (open) |
@@ -186,6 +188,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S46](s46-tails-of-pipelines.md) | the fence had deep pipelines refused |
 | [S49](s49-a-removed-refounder.md) | a refounding stalled, though only in the simulator |
 | [S50](s50-imports-take-gigabytes.md) | an admin's imports took gigabytes |
+| [S51](s51-phpredis-and-unknown-nodes.md) | phpredis crashes on a redirect to an unknown node (open) |
 | [S47 and S48](fence-held-by-stuck-writes.md) | writes that could not be sent held up healthy slots |
 | [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
 | [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |
@@ -239,6 +242,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R61](r61-short-timers-on-slow-disks.md) | a basket that set a short timer never committed on slow disks |
 | [R62](r62-replacement-that-pauses.md) | a replacement that paused while it was filled stayed almost empty |
 | [R63](r63-time-gained-at-the-fence.md) | a lone command could take over 1.5 s at a gateway |
+| [R64](r64-watchers-beside-an-old-leader.md) | watching clients were stuck beside a leader of 0.3.0 (partly open) |
 | [R65](r65-a-new-root-and-the-upgrade.md) | a recovery said that it finalized the upgrade, and did not |
 | [R66](r66-an-interrupted-dev.md) | `tutti dev` gave no way on after an interrupted first start |
 | [R68](r68-probation-after-an-early-return.md) | one lasting fault doubled a probation again and again |

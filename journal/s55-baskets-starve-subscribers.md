@@ -28,7 +28,7 @@ Each prefix has its own backlog (`watch/backlog.go`). It holds the writes that f
 
 Writes are still joined into one message where the ensemble cannot tell the order. A write can then also wait for the marks that there are at the end of its message. That is so if a request was not placed, or was placed before this leader had a subscriber. At first it was also so for [new pools and for timers under marks](s55-new-pools-starve-subscribers.md).
 
-A pool gets its new version when a take is applied, so that comes in a later message than the claim. A subscriber who also watches the request's key, in the same ensemble, gets the request with the write that saves its reply.
+A pool gets [the version of a take's place](w93-claim-before-its-pools-version.md). A subscriber who also watches the request's key, in the same ensemble, gets the request with the write that saves its reply.
 
 A request whose home is down may have been answered, so subscribers of its keys cannot be shown anything later of that ensemble. Other prefixes go on. After two seconds such a watch is ended, and waits for a new snapshot, so that progress moves again for the node's other ensembles.
 

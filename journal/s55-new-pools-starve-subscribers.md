@@ -17,7 +17,7 @@ Only parts have doubts now, and none lapses. When a part is settled, its doubt e
 
 The backlog puts a key's end at that write. A request takes effect only before the timers of the keys that it found run out, so its place comes before their ends. A new key that has ended even before its place is never shown, and no longer keeps its request from being placed.
 
-A pool with only marked claims exists just while one of those does. The backlog counts them from write to write (`watch/hanging.go`). A new pool comes with the version of the place, and again with its stored version when the take is applied. A request is also placed if only such a pool is watched.
+A pool with only marked claims exists just while one of those does. The backlog counts them from write to write (`watch/hanging.go`). A new pool comes with the version of the place. A request is also placed if only such a pool is watched.
 
 So only requests that were not placed make writes join. Nothing new is stored or sent between nodes.
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -84,22 +85,58 @@ func TestASecondWatchersSnapshotLacksAPoolThatTheFirstHasSeenEnd(t *testing.T) {
 	})
 }
 
-// watchPools checks that each copy has the pools p and q just if it has any of their claims, and that each item is news.
+// watchPools checks that each copy has the pools p and q just if it has any of their claims, that each take
+// comes with its pool's version, and that each item is news.
 func (s *story) watchPools() *rowWatcher {
 	w, versions, last := s.watchRow(), map[string]uint64{}, uint64(0)
+	isClaim := regexp.MustCompile(`^\{b\}[pq]\d$`)
 	w.check = func(f frame.Frame) {
 		for _, pool := range []string{"p", "q"} {
 			s.require(w.keys[pool] == (w.keys[pool+"0"] || w.keys[pool+"1"] || w.keys[pool+"2"]), "the copy at %d is %v", f.Number, w.keys)
 		}
 		s.require(f.Number > last || last == 0, "message %d follows %d", f.Number, last)
 		last = f.Number
+		takenAt := map[string]uint64{}
 		for e := range f.All() {
 			had, known := versions[string(e.Key)]
 			s.require(e.Version <= f.Number && (!known || e.Version > had || e.Version == 0 && had != 0), "message %d takes %s from %d to %d", f.Number, e.Key, had, e.Version)
-			versions[string(e.Key)] = e.Version
+			if versions[string(e.Key)] = e.Version; f.Kind == frame.Changes && had == 0 && isClaim.Match(e.Key) {
+				takenAt[string(e.Key[:len(e.Key)-1])] = e.Version
+			}
+		}
+		for pool, version := range takenAt {
+			s.require(versions[pool] == 0 || versions[pool] >= version, "message %d has a take of %d, but leaves %s at %d", f.Number, version, pool, versions[pool])
 		}
 	}
 	return w
+}
+
+func TestAWatcherGetsEachTakeWithThePoolsVersionThatReadsGive(t *testing.T) {
+	t.Parallel()
+	for _, settlesFirst := range []int{0, 1} {
+		onPatientStage(t, func(s *story) {
+			s.exchange("POOL.SET {b}p 6")
+			s.exchange("POOL.TAKE {b}p {b}p2 1")
+			w, version := s.watchPools(), uint64(0)
+			check := w.check
+			w.check = func(f frame.Frame) {
+				check(f)
+				for e := range f.All() {
+					version = max(version, e.Version)
+				}
+			}
+			w.history()
+			var finish [2]func(int)
+			for i := range finish {
+				_, finish[i] = s.coordinate(fmt.Sprintf("CAS.DO {d}%d TAKE {b}p {b}p%[1]d 1", i), upToTheDecision)
+			}
+			finish[settlesFirst](stepsInAll)
+			finish[1-settlesFirst](stepsInAll)
+			s.require(w.history() == "[p p2][p p0 p2][p p0 p1 p2]", "the watcher has had %s", w.history())
+			guard := s.exchange(fmt.Sprintf("CAS.DO r{b} IFVER {b}p %d DEL x{b}", version)).reply
+			s.require(strings.HasPrefix(guard, "*2\r\n:1"), "a guard on the watcher's version gives %q", guard)
+		})
+	}
 }
 
 func TestAWatchedPoolComesAndGoesWithItsClaims(t *testing.T) {

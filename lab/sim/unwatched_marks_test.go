@@ -19,7 +19,7 @@ func TestMarksOnKeysThatNobodyWatchesHoldUpNeitherWatchersNorRequests(t *testing
 
 func TestAWatcherOfAPoolGetsNoWriteWithoutAnEarlierTakeWhoseClaimItDoesNotWatch(t *testing.T) {
 	t.Parallel()
-	for placing, want := range map[placing]string{uncounted: "[][pool][1 pool][1 pool]", leftOut: "[][1 pool]"} {
+	for placing, want := range map[placing]string{uncounted: "[][pool][1 pool]", leftOut: "[][1 pool]"} {
 		onStage(t, 3, 3, func(s *story, _ []*node) {
 			w := s.watchRow()
 			w.history()

@@ -3,13 +3,14 @@ package kv
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"strings"
 )
 
 // A Doubt is the keys that may not really be as they are Shown, because of one part of an undecided request across
 // slots. A Doubt never changes, so any goroutine may read it.
 type Doubt struct {
-	// Keys includes the pools that last only as long as their claims.
+	// Keys includes the pools of placed takes, and those that last only as long as their claims.
 	Keys []string
 	// Placed is set if the doubt began when its part was placed.
 	Placed bool
@@ -48,6 +49,8 @@ type MarkedKey struct {
 	Key          string
 	Written      bool
 	Base, Intent Hidden
+	// Taken is set for a take that has been placed. It is the pool as that leaves it, if it applies.
+	Taken *Entry
 }
 
 // Hidden is an entry under a mark.
@@ -151,7 +154,11 @@ func (ds *Doubts) addPart(part Entry, keys *Table, placed bool) *Doubt {
 	for _, key := range keysOfPart(part) {
 		marked, _ := keys.Get(key)
 		m := readMark(marked)
-		k := MarkedKey{string(key), m.isWritten() && !(m.base.Deletes() && m.intent.Deletes()), hide(m.base), hide(m.intent)}
+		k := MarkedKey{string(key), m.isWritten() && !(m.base.Deletes() && m.intent.Deletes()), hide(m.base), hide(m.intent), nil}
+		if c := readClaim(m.intent); m.placedTake {
+			k.Taken = &Entry{Key: bytes.Clone(c.pool), Value: strconv.AppendInt(nil, c.capacity, 10), Version: m.intent.Version}
+			d.Keys = append(d.Keys, string(c.pool))
+		}
 		if shown, _ := m.intent.Shown(); placed && shown.Expiry != 0 {
 			shown.Key, shown.Value = bytes.Clone(key), bytes.Clone(shown.Value)
 			k.Intent.Shown = shown

@@ -20,8 +20,10 @@ type mark struct {
 	// writer is the id of the part that will replace base with intent.
 	writer []byte
 	intent Entry
-	// decidedBy is when none of its requests can still take effect. It is zero unless the key has a date. Release 0.3 ignores it.
+	// decidedBy is when none of its requests can still take effect. It is zero unless the key has a date.
 	decidedBy elapsed.Time
+	// placedTake is set if the intent is a new claim, and has been placed. Release 0.3 ignores these two fields.
+	placedTake bool
 }
 
 func readMark(e Entry) (m mark) {
@@ -31,6 +33,7 @@ func readMark(e Entry) (m mark) {
 	if r.More() {
 		m.decidedBy = elapsed.Time(r.Int())
 	}
+	m.placedTake = r.More() && r.Bool()
 	return m
 }
 
@@ -42,8 +45,8 @@ func (m mark) entry(version Seq) Entry {
 	m.base.Key, m.intent.Key = nil, nil
 	value := append(make([]byte, 0, 48+len(m.base.Value)+len(m.writer)+len(m.intent.Value)), byte(f))
 	value = m.intent.Append(codec.AppendBytes(codec.AppendUint(m.base.Append(value), m.guards), m.writer))
-	if m.decidedBy != 0 {
-		value = codec.AppendInt(value, m.decidedBy)
+	if m.decidedBy != 0 || m.placedTake {
+		value = codec.AppendBool(codec.AppendInt(value, m.decidedBy), m.placedTake)
 	}
 	return Entry{Key: key, Value: value, Version: version, Kind: Marked}
 }

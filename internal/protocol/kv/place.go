@@ -56,7 +56,7 @@ func (ps Parts) Place(id []byte) bool {
 		}
 		// A later version would put an intent that has ended beyond the horizon again.
 		if m.isWritten() && !m.intent.Deletes() && !ps.basis.Horizon.Ends(m.intent) {
-			m.intent.Version = ps.basis.Next
+			m.intent.Version, m.placedTake = ps.basis.Next, m.takes()
 			placed = append(placed, m.entry(ps.basis.Next))
 		}
 	}

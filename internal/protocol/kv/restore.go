@@ -17,7 +17,7 @@ func (s Snapshot) Portable(e Entry) (_ Entry, live bool) {
 				*inner = Entry{Key: e.Key}
 			}
 		}
-		m.decidedBy = 0
+		m.decidedBy, m.placedTake = 0, false
 		return m.entry(e.Version), true
 	case e.Deletes() || !s.Present(e):
 		return e, false

@@ -51,11 +51,17 @@ func (ps Pools) reliedOn(m mark) Timer {
 	return 0
 }
 
-// noteTake gives a new version to the pool from which a mark takes, when that is applied.
+// noteTake gives a new version to the pool from which a mark takes, when that is applied. A take that was placed has
+// happened at its place, and so before any that has given the pool a higher one.
 func (ps Pools) noteTake(m mark) {
 	var p pool
-	if m.takes() && p.open(ps.Txn, readClaim(m.intent).pool) {
-		p.version = ps.Version()
-		p.save()
+	if !m.takes() || !p.open(ps.Txn, readClaim(m.intent).pool) {
+		return
 	}
+	if m.placedTake {
+		p.version = max(p.version, m.intent.Version)
+	} else {
+		p.version = ps.Version()
+	}
+	p.save()
 }

@@ -26,11 +26,12 @@ type backlog struct {
 	writes []*heldWrite
 	doubts map[*kv.Doubt]span
 	pools  hanging
+	taken  takenPools
 	bytes  int
 }
 
 func newBacklog(prefix string) *backlog {
-	return &backlog{prefix: prefix, doubts: map[*kv.Doubt]span{}, pools: hanging{}}
+	return &backlog{prefix: prefix, doubts: map[*kv.Doubt]span{}, pools: hanging{}, taken: takenPools{}}
 }
 
 // A span has the write at which a doubt began, and the one at which its changes belong if it is Placed.
@@ -80,11 +81,16 @@ func (b *backlog) add(seq kv.Seq, madeAt mono.Time, entries []byte, events []kv.
 				b.doubts[e.Doubt] = span{s.from, w}
 			}
 		case kv.DoubtEnds:
-			if !e.Placed {
+			// If a take was placed before the first snapshot, that may have a later version of its pool.
+			placed := e.Placed && !slices.ContainsFunc(e.Marked, func(k kv.MarkedKey) bool { return b.watchesPoolOf(&k) && k.Taken.Version < s.from.seq })
+			if !placed {
 				s.place = w
 			}
 			for i := range e.Marked {
-				k := settledKey{&e.Marked[i], s, e.Applied && e.Marked[i].Written, e.Placed}
+				k := settledKey{&e.Marked[i], s, e.Applied && e.Marked[i].Written, placed}
+				if k.changed && b.watchesPoolOf(k.MarkedKey) {
+					k.countTake(w)
+				}
 				if b.countClaims(k, w); strings.HasPrefix(k.Key, b.prefix) {
 					settled[k.Key] = k
 					b.endOnTime(k)
@@ -106,6 +112,10 @@ func (b *backlog) add(seq kv.Seq, madeAt mono.Time, entries []byte, events []kv.
 			b.put(w, e)
 		}
 	}
+}
+
+func (b *backlog) watchesPoolOf(k *kv.MarkedKey) bool {
+	return k.Taken != nil && strings.HasPrefix(string(k.Taken.Key), b.prefix)
 }
 
 func (b *backlog) put(w *heldWrite, e kv.Entry) {
@@ -200,9 +210,10 @@ func (b *backlog) next() *heldWrite {
 	for len(b.writes) > 0 && b.writes[0].doubts == 0 {
 		w := b.writes[0]
 		b.writes[0], b.writes, b.bytes = nil, b.writes[1:], b.bytes-heldWriteBytes
-		if w.pools != nil {
+		if w.pools != nil || len(b.taken) > 0 {
 			b.bytes -= len(w.entries)
 			b.pools.correct(w)
+			b.taken.correct(w, b.pools)
 			b.bytes += len(w.entries)
 		}
 		if w.earlier != nil {

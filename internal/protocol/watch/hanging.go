@@ -23,6 +23,7 @@ type hangingPool struct {
 type poolNews struct {
 	claims int
 	turn   *kv.PoolTurn
+	takeNews
 }
 
 func (w *heldWrite) newsOf(pool string) *poolNews {

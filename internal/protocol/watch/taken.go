@@ -1,0 +1,91 @@
+package watch
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// A placed take gives its pool the version of its place, but the table has that only once it is settled. So the pool is
+// sent with the claim, and is left out of later writes in which the table is only catching up.
+
+// takenPools has, by their keys, the pools with such takes under way at the write up to which a backlog has been sent.
+type takenPools map[string]*takenPool
+
+type takenPool struct {
+	takes int
+	// highest is the highest version that has been sent since they began. Absent is set if a delete has followed.
+	highest kv.Seq
+	absent  bool
+	// shownAt is the last write with which one of them is sent.
+	shownAt kv.Seq
+}
+
+// takeNews is what one write adds to that. Shown, unless nil, is the pool as a take that belongs there leaves it.
+type takeNews struct {
+	takes   int
+	shownAt kv.Seq
+	shown   *kv.Entry
+}
+
+// countTake notes a placed take that has applied.
+func (k settledKey) countTake(settling *heldWrite) {
+	pool := string(k.Taken.Key)
+	first := k.from.newsOf(pool)
+	first.takes, first.shownAt = first.takes+1, max(first.shownAt, k.takePlace().seq)
+	settling.newsOf(pool).takes--
+	if k.placed {
+		k.place.newsOf(pool).shown = k.Taken
+	}
+}
+
+// correct takes in the next write, after hanging.correct has.
+func (ts takenPools) correct(w *heldWrite, h hanging) {
+	for _, key := range slices.Sorted(maps.Keys(w.pools)) {
+		news := w.pools[key]
+		if ts[key] == nil && news.takes > 0 {
+			ts[key] = new(takenPool)
+		}
+		if p := ts[key]; p != nil {
+			p.takes, p.shownAt = p.takes+news.takes, max(p.shownAt, news.shownAt)
+		}
+		if hasEnded := h[key].turn != nil && h[key].sent == 0; news.shown != nil && !hasEnded {
+			w.entries = news.shown.Append(without(w.entries, key))
+		}
+	}
+	if len(ts) == 0 {
+		return
+	}
+	var kept []byte
+	for r := codec.NewReader(w.entries); r.More(); {
+		e := kv.ReadEntry(&r)
+		p := ts[string(e.Key)]
+		if p == nil || p.isNews(&e, w) {
+			kept = e.Append(kept)
+		}
+		if hung := h[string(e.Key)]; p != nil && hung.turn != nil {
+			hung.sent = e.Version
+			h[string(e.Key)] = hung
+		}
+	}
+	w.entries = kept
+	for key := range w.pools {
+		if p := ts[key]; p != nil && p.takes == 0 {
+			delete(ts, key)
+		}
+	}
+}
+
+// isNews keeps the version of the pool's next entry from falling, and reports whether subscribers lack that entry.
+func (p *takenPool) isNews(e *kv.Entry, w *heldWrite) bool {
+	isNews := e.Deletes() || p.absent || e.Version > p.highest
+	if p.absent = e.Deletes(); p.absent {
+		w.until = max(w.until, p.shownAt) // A delete has its message's version, which would be above that take's.
+	} else {
+		p.highest = max(p.highest, e.Version)
+		e.Version = p.highest
+	}
+	return isNews
+}

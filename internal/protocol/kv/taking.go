@@ -1,6 +1,9 @@
 package kv
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // A pool that OF has made ends with its last claim. An undecided take has voted on how long its pool would last, so
 // nothing may bring that end forward until the take is settled.
@@ -64,4 +67,15 @@ func (ps Pools) noteTake(m mark) {
 		p.version = ps.Version()
 	}
 	p.save()
+}
+
+// unlikeStored returns the value for a new claim. A mark tells a take from a change of timer by its two values, so one that
+// equals the claim which its request has just deleted gets a longer form of its first varint. Every release reads that alike.
+func (ps Pools) unlikeStored(key, value []byte) []byte {
+	if ps.isStep && ps.find(key) >= 0 {
+		if stored, _ := ps.basis.get(key, 0); bytes.Equal(stored.Value, value) {
+			return slices.Concat([]byte{value[0], value[1] | 0x80, 0}, value[2:])
+		}
+	}
+	return value
 }

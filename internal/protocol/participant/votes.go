@@ -137,7 +137,30 @@ func rehearse(tx *kv.Txn, clauses []basket.Clause) basket.Result {
 	if len(clauses) == 1 {
 		kv.Pools{Txn: tx}.SkipSums()
 	}
-	return run(tx, clauses)
+	before := tx.Save()
+	result := run(tx, clauses)
+	if at := deleteOfOwnClaim(clauses); at > 0 && (result.Applied() || result.Failed > at) {
+		tx.RollBack(before)
+		return basket.Result{Failed: at, Error: errOwnClaim}
+	}
+	return result
+}
+
+// Only a claim's mark keeps its amount free until the decision, and such a request would leave none.
+const errOwnClaim = "a request across slots cannot delete a claim that it takes; give the claim a short PX, or delete it afterwards"
+
+// deleteOfOwnClaim returns the first clause, from 1, that deletes what an earlier one takes, or zero.
+func deleteOfOwnClaim(clauses []basket.Clause) int {
+	taken := map[string]bool{}
+	for i := range clauses {
+		switch c := &clauses[i]; {
+		case c.Verb == basket.Delete && taken[string(c.Key)]:
+			return i + 1
+		case c.Verb == basket.Take && i+1 < len(clauses):
+			taken[string(c.Key)] = true
+		}
+	}
+	return 0
 }
 
 // reserve is rehearse for a reservation, which is one DEL of a key that must be absent.

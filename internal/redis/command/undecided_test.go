@@ -9,12 +9,12 @@ import (
 )
 
 func TestATakeWaitsForAClaimWhoseTimerMayHaveBeenShortened(t *testing.T) {
-	for _, clauses := range []string{"PEXPIRE {p}c 20", "SET {p}c 1 PX 20", "DEL {p}c TAKE {p} {p}c 1 PX 20"} {
+	for clauses, atFirst := range map[string]string{"PEXPIRE {p}c 20": "_", "SET {p}c 1 PX 20": "_", "DEL {p}c TAKE {p} {p}c 1 PX 20": "blocked"} {
 		for _, timer := range []string{"", " PX 9000"} {
 			l := newLeader(t)
 			l.expect("POOL.SET {p} 1\nPOOL.TAKE {p} {p}c 1" + timer)
 			l.upTo(basket.ApplyCommand, l.begin("CAS.DO r "+clauses, 1))
-			l.expect("POOL.TAKE {p} {p}d 1 => _\nwait 21ms\nPOOL.TAKE {p} {p}d 1 => blocked")
+			l.expect("POOL.TAKE {p} {p}d 1 => " + atFirst + "\nwait 21ms\nPOOL.TAKE {p} {p}d 1 => blocked")
 			l.settle()
 			l.expect("POOL.GET {p} => :1 :0 :0")
 		}

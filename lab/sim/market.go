@@ -209,10 +209,10 @@ func (m *market) demandSettling(allowed time.Duration) {
 	m.markedSince = marked
 }
 
-// noteArrival starts a part's time afresh when its renewal reaches a node, if clients' links are slow. A sound
-// coordinator can then take several leases for a step. On any other link, roundTrips covers all that it may take.
+// noteArrival starts a part's time afresh when its renewal reaches a node, if clients' links are faulty. A live
+// coordinator can then take several leases for a step. On sound links, roundTrips covers all that it may take.
 func (m *market) noteArrival(args [][]byte) {
-	if m == nil || string(args[0]) != basket.CheckCommand || !slices.ContainsFunc(m.w.nodes, func(n *node) bool { return n.clientLink == slowLink }) {
+	if m == nil || string(args[0]) != basket.CheckCommand || !slices.ContainsFunc(m.w.nodes, func(n *node) bool { return n.clientLink != soundLink }) {
 		return
 	}
 	r := codec.NewReader(args[2])

@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
@@ -234,14 +235,19 @@ func (w *world) mislead(candidates []*node) (wrong []*node) {
 	return wrong
 }
 
-// outvoted reports whether half or more of the clocks that a node goes by are wrong.
+// outvoted reports whether half or more of the clocks that a node goes by are wrong, or will be once the leaving nodes
+// with right ones are removed. A node may take a census in the very step in which it learns of that.
 func (n *node) outvoted() bool {
 	if !n.up() {
 		return false
 	}
 	members := n.core.Timekeepers()
 	wrong := n.w.count(members, func(o *node) bool { return o.clock.step != 0 })
-	return wrong > 0 && 2*wrong >= len(members)
+	leaving := n.w.count(members, func(o *node) bool {
+		rec := n.w.latest.Node(o.id)
+		return o.clock.step == 0 && rec != nil && rec.State == meta.Leaving
+	})
+	return wrong > 0 && 2*wrong >= len(members)-leaving
 }
 
 // checkTime holds the time that a node tells against the true one, which no node can read.

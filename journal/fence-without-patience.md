@@ -24,11 +24,11 @@ A write's keys beyond its first 32 are fenced again. [The freeze](s75-wide-write
 
 ## What is still passed
 
-None of these depends on a fault or on how long anything takes. By the proof above, closing one would refuse plain load.
+None of these depends on how long a command has waited. By the proof above, closing one would refuse plain load.
 
 | Case | What closing it would do |
 |---|---|
-| The write is unsent, both connections write, and the two commands came within 100 ms. Only a timeout under 100 ms can notice. | A busy key would take one write for each commit. With 500 callers and commits of 5 ms, the queue would be 2.5 s long. |
+| The write is unsent, both connections write, and the two commands came within 100 ms, or [longer where that key's writes are slow](busy-keys-on-slow-disks.md). Only a shorter timeout can notice. | A busy key would take one write for each commit. With 500 callers and commits of 5 ms, the queue would be 2.5 s long. |
 | The write is unsent, its connection has several unanswered writes of that key, and the key has over 16 such repeats in all. | Nobody could read a pool while 1,500 baskets are pipelined on it, which was [S46](s46-tails-of-pipelines.md). |
 | One of the two does not name the key, and the write is unsent, costly or across slots. | One client's scripts would stop their slot, which was [S67](s67-scripts-stall-a-slot.md). |
 

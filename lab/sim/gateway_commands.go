@@ -146,11 +146,24 @@ func namedByBoth(p, write *piped) []string {
 
 // mayPassUnsent has the cases in which a command need not wait for an unsent write, given the keys that both name.
 func (g *gateway) mayPassUnsent(p, write *piped, keys []string) bool {
-	if (!p.onlyReads || len(p.ahead) > 0) && p.entered <= write.entered+admission.Grace+time.Microsecond {
-		g.reach("writers go beside each other")
-		return true
+	return !slices.ContainsFunc(keys, func(key string) bool {
+		if (!p.onlyReads || len(p.ahead) > 0) && p.entered <= write.entered+g.graceOf(key, p.entered)+time.Microsecond {
+			g.reach("writers go beside each other")
+			return false
+		}
+		return !slices.Contains(write.loads, key)
+	})
+}
+
+// graceOf returns the most that a key's can be at some time. Only a write that has ended by then can have raised it.
+func (g *gateway) graceOf(key string, at time.Duration) time.Duration {
+	grace := admission.Grace
+	for _, w := range g.commands {
+		if w.over && w.ended <= at && w.isWrite() && w.names(key) {
+			grace = max(grace, 2*(w.ended-w.entered))
+		}
 	}
-	return !slices.ContainsFunc(keys, func(key string) bool { return !slices.Contains(write.loads, key) })
+	return min(grace, admission.LongestGrace)
 }
 
 // noteLoads is for a command that has just been taken in.

@@ -13,7 +13,9 @@ import (
 const (
 	// Grace is how close together the commands of clients that write must come to count as simultaneous. Neither then waits
 	// for the other to be sent. Otherwise a busy key would take only one write for each commit.
-	Grace = 100 * time.Millisecond
+	// Its queue would grow without end if a write took longer than that, so a key's own grace is twice what its writes have lately
+	// taken, from Grace up to LongestGrace.
+	Grace, LongestGrace = 100 * time.Millisecond, time.Second
 	// Depth tells bulk loads from ordinary use. A connection is in bulk from when it has more commands than this in the Fence until it
 	// has none. A key is being loaded while more of its writes than this come on top of another from the same connection.
 	Depth = 16
@@ -90,11 +92,8 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 	f.callRoll(r, a.Now)
 	f.latest = max(f.latest+1, a.Now)
 	t := &Ticket{fence: f, entered: f.latest, from: a.From}
-	if a.OnlyReads && !writes && a.From.writes == 0 {
-		f.follow(t, a, t.entered-1)
-	} else {
-		f.follow(t, a, t.entered.Add(-Grace))
-	}
+	mayWrite := !a.OnlyReads || writes || a.From.writes > 0
+	f.follow(t, a, mayWrite)
 	if writes {
 		t.uses = a.Uses
 		f.take(t)
@@ -105,18 +104,18 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 		a.From.inBulk = true
 	}
 	if t.awaited == 0 {
-		t.move(Waiting, Clear)
+		t.clear()
 	}
 	return t
 }
 
 func (f *Fence) isBusy(u Use) bool { return f.busy[u.slot].Load() > 0 }
 
-// follow has a new ticket wait for the writes in its way that have been launched, or were taken in up to some time.
-func (f *Fence) follow(t *Ticket, a Arrival, takenUpTo mono.Time) {
+// follow has a new ticket wait for the writes in its way. Only one whose client may be writing has any grace.
+func (f *Fence) follow(t *Ticket, a Arrival, hasGrace bool) {
 	follow := func(u Use, c class) {
 		if q := f.queues[u.name(c)]; q != nil {
-			q.follow(t, takenUpTo)
+			q.follow(t, hasGrace)
 		}
 	}
 	if f.busy[everySlot].Load() > 0 {
@@ -187,6 +186,11 @@ func (f *Fence) Leave(t *Ticket, answered mono.Time) (wakes []func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	t.stage.Store(uint32(left))
+	for e := t.entries; e != nil && t.launched && answered > t.cleared; e = e.sibling {
+		if e.counted {
+			e.queue.noteWrite(answered.Sub(t.cleared), answered)
+		}
+	}
 	wakes = f.remove(t, answered, func(*entry) bool { return true }, nil)
 	t.from.forget(t)
 	t.wake, t.from = nil, nil

@@ -3,6 +3,7 @@ package admission
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -175,5 +176,27 @@ func TestAWideWriteIsWaitedForUnderItsLastKey(t *testing.T) {
 	}
 	if f.Enter(a); f.Enter(arriving(connected(), Reads, "{k}3999", time.Second)).Stage() != Waiting {
 		t.Error("a read of its last key passes it")
+	}
+}
+
+func TestABusyKeysQueueDoesNotGrowWhenItsWritesAreSlow(t *testing.T) {
+	const every, commit = 20 * time.Millisecond, 3 * Grace
+	f := new(Fence)
+	var waiting []*Ticket
+	ending := map[time.Duration][]*Ticket{}
+	for now := time.Duration(0); now < time.Minute; now += every {
+		for _, write := range ending[now] {
+			if took := began.Add(now).Sub(write.entered); took > 4*commit {
+				t.Fatalf("after %v, a write has taken %v", now, took)
+			}
+			f.Leave(write, began.Add(now))
+		}
+		waiting = slices.DeleteFunc(append(waiting, f.Enter(arriving(connected(), Sets, "k", now))), func(write *Ticket) bool {
+			sent := write.Launch(Prompt)
+			if sent {
+				ending[now+commit] = append(ending[now+commit], write)
+			}
+			return sent
+		})
 	}
 }

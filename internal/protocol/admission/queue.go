@@ -1,6 +1,10 @@
 package admission
 
-import "github.com/brightgate/tutti/internal/base/mono"
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+)
 
 // queue is the writes of one class that are in a Fence, and the commands that wait for some of them. All lists are oldest first.
 type queue struct {
@@ -12,6 +16,8 @@ type queue struct {
 	writes, writers int32
 	// answered is the latest time with which a write has left.
 	answered mono.Time
+	// took is about the longest that a write has lately needed, once its way was clear.
+	took time.Duration
 	// The clients of the launched writes were last asked at calledAt, and were all there at presentAt.
 	calledAt, presentAt mono.Time
 	insistedAt          mono.Time
@@ -38,17 +44,29 @@ func (q *queue) awaitedBy(kind waitKind) *list {
 	return &q.launched
 }
 
-func (q *queue) follow(t *Ticket, takenUpTo mono.Time) {
+// noteWrite comes before answered is brought up to date.
+func (q *queue) noteWrite(took time.Duration, answered mono.Time) {
+	const fading = 4
+	q.took = min(max(took, q.took-max(answered.Sub(q.answered), 0)/fading), LongestGrace/2)
+}
+
+func (q *queue) follow(t *Ticket, hasGrace bool) {
 	q.passLoad()
-	if q.wait(t, forLaunched, t.entered-1); takenUpTo == t.entered-1 {
-		q.wait(t, forTaken, takenUpTo)
+	if q.wait(t, forLaunched, t.entered-1); hasGrace {
+		q.wait(t, forTakenBeforeGrace, t.entered.Add(-max(Grace, 2*q.took)))
 	} else {
-		q.wait(t, forTakenBeforeGrace, takenUpTo)
+		q.wait(t, forTaken, t.entered-1)
 	}
 }
 
 func (q *queue) wait(t *Ticket, kind waitKind, upTo mono.Time) {
-	if q.awaitedBy(kind).hasAnyUpTo(upTo) && q.waits[kind].add(q, t, upTo) {
+	if !q.awaitedBy(kind).hasAnyUpTo(upTo) {
+		return
+	}
+	if last := q.waits[kind].last; last != nil {
+		upTo = max(upTo, last.at) // The list stays in order though the grace has grown.
+	}
+	if q.waits[kind].add(q, t, upTo) {
 		t.awaited++
 	}
 }
@@ -72,7 +90,7 @@ func (q *queue) release(wakes []func()) []func() {
 			e.unlink()
 			t := e.ticket
 			t.answered = max(t.answered, q.answered)
-			if t.awaited--; t.awaited == 0 && t.move(Waiting, Clear) {
+			if t.awaited--; t.awaited == 0 && t.clear() {
 				wakes = t.endWait(wakes)
 			}
 		}

@@ -14,6 +14,8 @@ type Ticket struct {
 	launched bool
 	// entered is the time, made unique.
 	entered, answered mono.Time
+	// cleared is about when it stopped Waiting.
+	cleared mono.Time
 	// awaited counts its entries that are waits.
 	awaited int
 	entries *entry
@@ -59,6 +61,11 @@ func (t *Ticket) Stage() Stage {
 }
 
 func (t *Ticket) move(from, to Stage) bool { return t.stage.CompareAndSwap(uint32(from), uint32(to)) }
+
+func (t *Ticket) clear() bool {
+	t.cleared = max(t.fence.latest, t.answered)
+	return t.move(Waiting, Clear)
+}
 
 func (t *Ticket) endWait(wakes []func()) []func() {
 	if t.wake != nil {

@@ -57,6 +57,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [fence-that-waits](fence-that-waits.md) | a gateway's commands wait for earlier writes, where they used to refuse them |
 | [fence-that-refuses-nothing](fence-that-refuses-nothing.md) | the wait for unsent writes gets a bound, in place of guesses about which are stuck |
 | [fence-without-patience](fence-without-patience.md) | no length of time lets a command pass a write |
+| [busy-keys-on-slow-disks](busy-keys-on-slow-disks.md) | a key's grace at the fence follows the time that its writes take |
 | [backups-and-late-holds](backups-and-late-holds.md) | when a backup reads a timer, and how the simulator times that |
 | [one-order-of-waiting](one-order-of-waiting.md) | one queue for marked keys, in place of turns, lulls and limits of time |
 | [steering](steering.md) | nodes forward their stock clients' commands around a change of leader |
@@ -164,6 +165,8 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W90](w90-leaders-that-maps-lack.md) | a scan left out a node to which the client had just written (partly open) |
 | [W91](w91-hang-ups-in-the-kernel.md) | a write applied after its client had hung up, since the kernel still held the FIN |
 | [W92](w92-resend-whose-home-was-lost.md) | a resend whose request key was lost was told that nothing had changed (partly open) |
+| [W93](w93-claim-before-its-pools-version.md) | a subscriber got a claim before its pool's new version |
+| [W94](w94-claim-taken-and-deleted.md) | a basket that took a claim and deleted it guarded nothing |
 | [S7, L29 and L35](s07-l29-l35-left-open.md) | why the first election and short lists stay as they are (open) |
 | [S7](s07-the-first-election.md) | a new cluster waited for a founder that got no data |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |

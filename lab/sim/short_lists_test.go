@@ -62,3 +62,20 @@ func headFor(id quorum.EnsembleID, list quorum.List) root.Command {
 		return []meta.Record{&e}, nil
 	}
 }
+
+// A root that stayed on one node would outlast the death of the second, but not this.
+func TestARootThatHasGrownToTwoKeepsADecisionThatOneDiskForgets(t *testing.T) {
+	t.Parallel()
+	tell(t, calm(1, 3), func(s *story) {
+		s.settle()
+		s.join(s.newNode("joiner"))
+		s.settle()
+		syncs := len(s.nodes[0].disk.synced)
+		s.drop(news)
+		s.order(root.SetHealAfter(time.Hour))
+		s.goBack(s.nodes[0], syncs)
+		s.pass(s.leases(20))
+		leader := s.leader(quorum.Root)
+		s.require(leader != nil && leader.core.Meta().Cluster.HealAfter == time.Hour, "the root has forgotten a decision")
+	})
+}

@@ -15,7 +15,7 @@
 None of them works for three peers, or for two faulty founders of five. The mistake was in the premise. A peer is unproven because an earlier run may have promised something that its disk has lost, and a founder's first run has no earlier one.
 
 **The fix.** `init` claims every founder before any starts. So a process that has itself granted the claim is older than the cluster, and starts its peer of the root as proven. The rule for elections has not changed, and nor has any message.
-The claim is also on the disk, but that does not count, since the disk may be a copy. A founder that restarts before its first seal is unproven, as it was before.
+The claim is also on the disk, but that does not count, since the disk may be a copy. Each attempt at `init` draws a new cluster id, and a claim names the process that answered its survey, so a late copy proves no other (`server.TestAClaimMakesAFounderOnlyOfTheProcessThatItNames`). A founder that restarts before its first seal is unproven, as it was before.
 
 At first the token of `--runtime-dir` kept that proof across a restart. The simulator refused a peer that starts proven with no mark, in 3 of 200 seeds. We kept that check, since all first disks have the same stamp, and the token now waits for the seal.
 

@@ -7,7 +7,10 @@ import (
 	"os/exec"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
 )
@@ -28,4 +31,15 @@ func TestTheRootsFirstElectionDoesWithoutAFounderThatGetsNoData(t *testing.T) {
 		}
 		return errors.New("the root has no leader")
 	})
+}
+
+func TestAClaimMakesAFounderOnlyOfTheProcessThatItNames(t *testing.T) {
+	t.Parallel()
+	for run, want := range map[uint64]meta.ClusterID{0: 0, 6: 0, 7: 1} {
+		s := &server{ctx: t.Context(), runID: 7, dir: &dataDir{path: t.TempDir(), disk: vfs.Default}}
+		_, err := s.acceptClaim(t.Context(), claimRequest{Claim: claim{Cluster: 1}, Run: run})
+		if err != nil || s.claimedFor != want {
+			t.Errorf("a claim for process %d makes process 7 a founder of cluster %d: %v", run, s.claimedFor, err)
+		}
+	}
 }

@@ -45,6 +45,8 @@ type claim struct {
 type claimRequest struct {
 	Claim claim
 	Node  quorum.NodeID
+	// Run is that of the node's greeting.
+	Run uint64 `json:",omitzero"`
 }
 
 func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.InitResult, error) {
@@ -76,7 +78,7 @@ func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.
 	if err != nil {
 		return admin.InitResult{}, rpc.Refuse("%v", err)
 	}
-	if err := s.claimAll(ctx, claim{settings.ID, s.Advertise}, founders); err != nil {
+	if err := s.claimAll(ctx, claim{settings.ID, s.Advertise}, founders, found.runs); err != nil {
 		return admin.InitResult{}, err
 	}
 	encoded := genesis.Append(nil)
@@ -131,7 +133,8 @@ func (s *server) survey(ctx context.Context, req admin.InitRequest) (*survey, er
 	// Nodes that started before this one have all asked to join by now.
 	wait.For(ctx, time.Until(s.born.Add(2*askUnansweredEvery)))
 	for {
-		v := &survey{s: s, restoring: req.Restoring != 0, replaces: req.Replaces, clocks: map[quorum.NodeID]clockReading{}, asked: map[address.Address]bool{}, found: map[quorum.NodeID]*meta.Node{}}
+		v := &survey{s: s, restoring: req.Restoring != 0, replaces: req.Replaces, clocks: map[quorum.NodeID]clockReading{},
+			runs: map[quorum.NodeID]uint64{}, asked: map[address.Address]bool{}, found: map[quorum.NodeID]*meta.Node{}}
 		err := v.ask(ctx, append([]address.Address{s.Advertise}, req.Addrs...), true)
 		for err == nil && len(v.next) > 0 {
 			err = v.ask(ctx, v.next, false)
@@ -158,6 +161,7 @@ type survey struct {
 	mu           sync.Mutex
 	found        map[quorum.NodeID]*meta.Node
 	clocks       map[quorum.NodeID]clockReading
+	runs         map[quorum.NodeID]uint64
 	next, absent []address.Address
 	// emptied has the founders whose former cluster stands in the way, unless it was never used.
 	emptied []greeting
@@ -245,16 +249,16 @@ func (v *survey) note(at address.Address, g greeting) {
 	if v.mindsFormer(g) {
 		v.emptied = append(v.emptied, g)
 	}
-	v.found[g.Node.ID] = &g.Node
+	v.found[g.Node.ID], v.runs[g.Node.ID] = &g.Node, g.Run
 	v.clocks[g.Node.ID] = clockReading{said: g.Time, heard: time.Now()}
 	v.next = append(append(v.next, g.Seeds...), g.Waiters...)
 }
 
-func (s *server) claimAll(ctx context.Context, c claim, founders []*meta.Node) error {
+func (s *server) claimAll(ctx context.Context, c claim, founders []*meta.Node, runs map[quorum.NodeID]uint64) error {
 	ask := func(ctx context.Context, n *meta.Node) error {
 		ctx, cancel := context.WithTimeout(ctx, startTimeout)
 		defer cancel()
-		if err := s.caller.Call(ctx, n.PeerAddr, claimPath, claimRequest{c, n.ID}, nil); err != nil {
+		if err := s.caller.Call(ctx, n.PeerAddr, claimPath, claimRequest{c, n.ID, runs[n.ID]}, nil); err != nil {
 			return fmt.Errorf("no cluster was created, because node %s could not be claimed: %w", n.Name, err)
 		}
 		s.Log.Debug("claimed a founder", "founder", n.Name)
@@ -310,7 +314,10 @@ func (s *server) acceptClaim(ctx context.Context, req claimRequest) (struct{}, e
 	case id.Claim != claim{} && id.Claim != req.Claim:
 		return struct{}{}, rpc.Refuse("another init, run through %s, has claimed it. If that node is down, start it; if it is gone, empty this node's data directory", id.Claim.By)
 	}
-	id.Claim, s.claimedFor = req.Claim, req.Claim.Cluster
+	if req.Run == s.runID {
+		s.claimedFor = req.Claim.Cluster // Otherwise it may be a late copy of a claim that an earlier process has granted.
+	}
+	id.Claim = req.Claim
 	return struct{}{}, s.dir.save(id)
 }
 

@@ -45,6 +45,8 @@ type hello struct {
 // greeting answers a hello.
 type greeting struct {
 	Node meta.Node
+	// Run differs in each of its processes.
+	Run uint64 `json:",omitzero"`
 	// Cluster is the one that it belongs to, and Founding the one that its init is creating.
 	Cluster, Founding meta.ClusterID
 	// Awaited is the one that its --join names.
@@ -93,7 +95,7 @@ func (s *server) greet(_ context.Context, h hello) (greeting, error) {
 	if s.ctx.Err() != nil {
 		return greeting{}, errStopping
 	}
-	g := greeting{Node: s.self, Cluster: s.cluster(), Founding: s.founding, Awaited: s.Join.Name.Cluster, Former: s.former, Time: time.Now()}
+	g := greeting{Node: s.self, Run: s.runID, Cluster: s.cluster(), Founding: s.founding, Awaited: s.Join.Name.Cluster, Former: s.former, Time: time.Now()}
 	if s.Faults != nil {
 		g.Time = g.Time.Add(s.Faults.WallOffset())
 	}

@@ -114,6 +114,8 @@ type server struct {
 	admin   *admin.Server
 	arrival admin.Arrival
 	born    time.Time
+	// runID tells this process from every other.
+	runID uint64
 	// former is the cluster that the node was in before it started on an empty directory, or zero.
 	former       meta.ClusterID
 	formerUnused allegiance.Unused
@@ -153,7 +155,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	limitHeapGrowth()
 	keepHeapWithinMemory()
-	s := &server{Config: cfg, born: time.Now(), wake: make(chan struct{}, 1), waiters: map[address.Address]time.Time{}}
+	s := &server{Config: cfg, born: time.Now(), runID: randomID(), wake: make(chan struct{}, 1), waiters: map[address.Address]time.Time{}}
 	s.Credentials.FleetTime, s.Credentials.Meta = s.fleetTime, s.metadata
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)

@@ -75,22 +75,25 @@ func TestALeaderWhoseDataWasGivenUpSealsNobody(t *testing.T) {
 	})
 }
 
+// With three incoming peers, the list is too long even without the lost ones.
 func TestAListThatKeptEveryCopyReturnsToItsUsualLength(t *testing.T) {
 	t.Parallel()
-	tell(t, calm(9, 3), func(s *story) {
-		s.keepEveryCopy()
-		s.require(len(s.view().Old) == s.peers, "the ensemble is left with %d", s.view())
-	})
+	for _, incoming := range []int{1, 3} {
+		tell(t, calm(9, 3), func(s *story) {
+			s.keepEveryCopy(incoming)
+			s.require(len(s.view().Old) == s.peers, "the ensemble is left with %d", s.view())
+		})
+	}
 }
 
-// keepEveryCopy gives up data while three peers and an incoming one all have copies, since those that are recorded as lost are running.
-func (s *story) keepEveryCopy() {
+// keepEveryCopy gives up data while three peers and some incoming ones all have copies, since those that are recorded as lost are running.
+func (s *story) keepEveryCopy(incoming int) {
 	s.settle()
 	cast := s.nodesWhere(func(n *node) bool { return !s.latest.Ensemble(quorum.Root).View.Has(n.id) })
 	s.move(0, cast[:3]...)
 	s.move(1, cast[3:]...)
 	unheard := s.drop(messages)
-	s.order(moveTo(0, ids(cast[1:4]...)))
+	s.order(moveTo(0, ids(cast[incoming:][:3]...)))
 	for _, n := range cast[:2] {
 		n.lost = true
 		n.crash()
@@ -99,7 +102,7 @@ func (s *story) keepEveryCopy() {
 	declareLost(s.leader(quorum.Root), cast[:2]...)
 	s.pass(s.leases(10))
 	s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second(), ids(cast...)...))
-	s.require(len(s.view().New) == 4, "the story needs a list of four, and has %d", s.view())
+	s.require(len(s.view().New) == 3+incoming, "the story needs a list of them all, and has %d", s.view())
 	s.mend(unheard)
 	s.recoverAndAudit()
 }

@@ -1,22 +1,22 @@
-# S7, L29 and L35: why they stay open
+# L29 and L35: short lists
 
-These designs were worked through on paper. None was built.
-
-## S7: the first election needs every founder
-
-- **Four founders with no mark elect.** That is unsafe. The root decides under its founding view once three peers are sealed. If two of those return with their first disks and the third is cut off, four unmarked peers would found the root a second time.
-- **Four founders that have never promised elect.** Two sets of four share three peers, and at most two have old disks, so this seems sound. But one failed campaign spoils it for good, a promise would have to say what came before it,
-  and an election that counts lost nodes has fewer than four promises.
-- **Four must be sealed before anything is decided, and then four unmarked ones may elect.** That outlasts failed campaigns. But a seal proves its peer at once, and three proven peers elect by themselves, so proving would have to change as well.
-
-The last two change the rule on which all safety rests, for a cluster that has no data yet and whose operator is watching.
+S7, which was first left open with these, [has been fixed](s07-the-first-election.md).
 
 ## L29: a root of one or two peers
 
-A list of two has no minority, so it stops when either peer dies, whether or not it is growing. The old peer cannot call a joint view off alone either: its disk may be an old copy, from before the view was finished.
-The root could stay at one peer until there are three nodes. A cluster of two would then keep its metadata on one disk, which trades a wait for a loss of data.
+A list of two has no minority, so it stops when either peer dies, whether or not it is growing. Nor can the old peer of a list of one call its joint view off alone. A decision needs a majority of every active list, and
+that peer's disk may be an old copy, from before the view was finished.
+
+The only way round is never to have a list of two. We built that, in three lines of the planner: the root stays at one peer until there are three nodes. The death of the second node then no longer stops it.
+But in a cluster of two, one old disk made the root forget a confirmed decision in silence, which a root of two does not (`sim.TestARootThatHasGrownToTwoKeepsADecisionThatOneDiskForgets`).
+The other ensembles of such a cluster have two peers, and would stop all the same. So it trades a wait for a loss, and was not kept. `sim.TestKnownL29ARootOfOneStopsIfANewNodeDies` shows the wait.
 
 ## L35: an ensemble of three, and an election that meets an exit
 
-A faulty peer and a lost one are a majority of three, so no protocol could serve. The second half has been mended since it was noted: a candidate begins another round of confirming when a late promise arrives.
+This was noted when a joint view began with an empty peer. One faulty member then left the new list with a single proven one. [Learners](learners.md) have since removed that cause, but no test showed it.
+
+`sim.TestAnEnsembleOfThreeOutlastsAFaultyPeerAndADeathDuringAMove` now plays 72 cases. One member is deaf, mute or loses large packets, any of the three is moved, and any of the four nodes dies in the learning or the joint view.
+Wherever a sound majority is left, the ensemble takes a write within seconds, with the fault still there. Otherwise two peers of three are out of action, which no protocol can serve through. It then goes on as soon as the link is mended, with the dead node still dead.
+
+The second half had been mended too: a candidate begins another round of confirming when a late promise arrives.
 `sim.TestAHandoverGoesOnWhenAPromiserExits` requires the heir to serve within 30 ms, and catches the planted bug `late-promise-ignored`. We have not measured it again on real processes.

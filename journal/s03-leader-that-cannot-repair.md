@@ -48,10 +48,6 @@ Larger probes would cure only that one fault. Instead, a peer that has led and l
   in one batch. After a short delete of many large values that could fill the disk, or pass the store's limit of 1 GiB for a batch, which is worse than the wait. So that was not kept.
 - A stranded member waits if no follower may even stand in (`sim.TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn`). As a leader, one that is overfull could not sit writes out, one without the time would refuse holds,
   and one that is set aside would break the promise that slow nodes do not lead. Each is worse than the wait, during which the ensemble serves.
-- If the leader's writes to the member are lost, but the steps of its repair are not, the repair gets on for ever and the member never counts as stranded (`sim.TestKnownS3ALeaderStaysIfItsRepairGetsOnButNeverEnds`).
-  Seed 61302123 of `TestHardships` found that, with steps of four keys and a link that loses messages by their kind. We tried to stop counting steps as progress once eight times the state had been sent, as for a [move](s07-moves-that-stand-still.md).
-  Small steps take too long to add up to that, and the test still failed. Under heavier writes the member was proven after 28 s, but when it got no writes from anybody, the lead moved three times in a minute for nothing.
-  A lower bound would take a member that is merely slower than the writes for a stranded one, so that was not kept.
 
 **Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. Later fixes of W5, R2 and A14 raised it to 6, once an independent tester had shown that their messages were misread without that, and a further fix of W5 to 7. This fix leaves the disk's format unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
 A reboot beside a bad link costs two handovers in each
@@ -73,3 +69,17 @@ The cost is larger probes, which come out of the node's allowance for probes. If
 But a link that was mended before the first large probe would then bring the whole wait back.
 
 A fault that no probe shows, such as one that loses messages by their kind, still costs the pause (`sim.TestKnownS3AMemberWaitsOutThePauseOfAnHeirThatFailed`).
+
+## A repair that gets through, while the writes do not
+
+Seed 61302123 of `TestHardships` lost the leader's writes to a member, but not the steps of its repair. The repair then got on for ever, and the member never counted as stranded.
+
+We first tried to stop counting steps as progress once eight times the state had been sent, as for a [move](s07-moves-that-stand-still.md). Small steps take too long to add up to that, and the test still failed.
+Under heavier writes the member was proven after 28 s, but when it got no writes from anybody, the lead moved three times in a minute for nothing. A lower bound would take a member that is merely slow for a stranded one.
+
+The leader cannot tell those two apart, but the member can. Writes travel ahead of the step that tells of them, so one that has not arrived by then was lost. After 32 such steps with no write between them, the member
+numbers its requests as if each began a new repair, which leaders already take for no progress, and answers probes although it is copying. No message changes, so it also works under a leader of 0.3.0.
+
+The member is now proven after 4.8 s in the simulator. If nobody's writes reach it, no probe does either, and the lead stays
+(`sim.TestALeaderHandsOverIfItsRepairGetsThroughButItsWritesDoNot` and `sim.TestALeaderStaysIfNobodysWritesReachAMemberUnderRepair`; `unfed-repair-passes-for-progress`).
+A link that loses only some of the writes is not noticed in this way. That repair ends once a pass has lost none.

@@ -75,6 +75,8 @@ var progressBugs = []mutant{
 		[]edit{{"protocol/ensemble", "p.send(m.Member, newProbe(reachRound, MinProbeBytes))", "p.send(m.Member, newProbe(reachRound, 1))"}}},
 	{"probes-choke-links", "nodes whose links are congested go on probing",
 		[]edit{{"protocol/ensemble", "|| env.Now < env.probesPausedUntil", ""}}},
+	{"unfed-repair-passes-for-progress", "a leader stays although the member that it repairs gets none of its writes",
+		[]edit{{"protocol/ensemble", "r.unfed > maxUnfed", "false"}}},
 	{"stranded-one-way", "a member that can send nothing large is taken to have been reached",
 		[]edit{{"protocol/ensemble", "newProbe(returnRound, MinProbeBytes)", "newProbe(returnRound, 1)"}}},
 	{"stranded-in-a-queue", "a repair that waits behind the node's other repairs is taken to get nowhere",

@@ -6,9 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
@@ -71,24 +69,6 @@ func TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn(t *testing.T) {
 	knownbug.Expect(t, "S3", failure)
 }
 
-// Every step of the repair gets through, so the member is not stranded. But it gets none of the writes, and never draws level.
-func TestKnownS3ALeaderStaysIfItsRepairGetsOnButNeverEnds(t *testing.T) {
-	t.Parallel()
-	var failure error
-	p := fleetOf(6, 1, 2)
-	p.repairLimits = repair.Limits{Keys: 4, Bytes: 96}
-	onStageWith(t, p, 5, func(s *story, cast []*node) {
-		late := 30 * ms
-		s.rebootBehind(cast, bulk{first: 1 << 28, count: 100}, func() {
-			s.drop(all(kind(ensemble.Write), from(cast[0]), to(cast[1])))
-			s.delayBy(all(kind(ensemble.Pull), from(cast[1]), to(cast[0])), &late)
-		})
-		if !s.writeSmall(30*time.Second, cast[1].peer(0).Proven) {
-			failure = errors.New("three followers could repair the member, and it is not proven after 30 s")
-		}
-	})
-	knownbug.Expect(t, "S3", failure)
-}
 
 // About three trials in a hundred are late.
 func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {

@@ -43,6 +43,8 @@ type repairing struct {
 	seq kv.Seq
 	// misses counts the seals in epoch that told of writes which had not arrived.
 	misses int
+	// unfed counts those of them that brought a step, since a write last arrived.
+	unfed int
 
 	// copiedAt is when the last reply was taken in.
 	copiedAt mono.Time
@@ -137,7 +139,7 @@ func (c *copier) repairFrom(source quorum.NodeID, m *Message) *repairing {
 	r := c.repair
 	if r.epoch != m.Epoch || r.source != source {
 		r.seq = 0
-		r.misses = 0
+		r.misses, r.unfed = 0, 0
 		r.askedAt = 0
 	}
 	r.source = source
@@ -155,11 +157,17 @@ func (c *copier) repairFrom(source quorum.NodeID, m *Message) *repairing {
 	if m.Seq > r.seq {
 		r.seq = m.Seq
 		r.misses++
+		if r.Awaits(&m.Reply) {
+			r.unfed++
+		}
 	}
 	// Every seal is answered, in case the last pull or its reply was lost. The leader can tell.
 	r.askedAt = 0
 	return r
 }
+
+// maxUnfed is far more than a sound link shows, since writes travel ahead of the step that tells of them.
+const maxUnfed = 32
 
 func (c *copier) takeReply(reply *repair.Reply) {
 	p := c.peer
@@ -183,7 +191,10 @@ func (c *copier) takeReply(reply *repair.Reply) {
 	env.RepairedBytes += uint64(bytes)
 	env.Repairs.charge(cost - r.charged)
 	r.copiedAt = env.Now
-	if bytes >= stepCost {
+	if r.unfed > maxUnfed {
+		// Without the writes it may never draw level, so its steps must not pass for progress (stranded.go).
+		r.SkipNumber()
+	} else if bytes >= stepCost {
 		env.copiedAt = env.Now
 	}
 	r.unsyncedKeys += len(changes)
@@ -195,6 +206,7 @@ func (c *copier) takeReply(reply *repair.Reply) {
 // draftWrite takes in a write of the leader that is repairing this peer, so that what has been
 // copied stays current. It acknowledges nothing.
 func (c *copier) draftWrite(m *WriteMessage) {
+	c.repair.unfed = 0
 	if m.Seq <= c.repair.seq {
 		return
 	}

@@ -190,3 +190,6 @@ func appendChanges(changes []kv.Entry, own *kv.Table, bucket kv.Bucket, entries 
 	}
 	return changes
 }
+
+// SkipNumber makes the next request look to the source like the first of a new repair. No reply may be outstanding.
+func (r *Receiver) SkipNumber() { r.request.ID++ }

@@ -10,8 +10,8 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
-// An ensemble of three has a faulty member, and one of its peers is moved. Then a second node dies. If that is the
-// incoming one, the ensemble must go on. Otherwise it has no sound majority, and must go on once the fault is mended.
+// An ensemble of three has a faulty member, and one of its peers is moved. Then a second node dies. The ensemble
+// must go on if two of its peers are sound, and otherwise once the fault is mended.
 func TestAnEnsembleOfThreeOutlastsAFaultyPeerAndADeathDuringAMove(t *testing.T) {
 	t.Parallel()
 	faults := map[string]func(*node) filter{
@@ -37,7 +37,8 @@ func TestAnEnsembleOfThreeOutlastsAFaultyPeerAndADeathDuringAMove(t *testing.T) 
 							s.order(headFor(0, ids(cast...).Without(cast[leaving].id)))
 							s.await("the move gets that far", func() bool { return reached(s.view()) })
 							cast[dying].crash()
-							if s.pass(5 * time.Second); dying < faulty || !s.view().Old.Same(ids(cast[:3]...)) && dying == incoming {
+							s.pass(5 * time.Second)
+							if sound := s.view().Old.Without(cast[faulty].id, cast[dying].id); len(sound) < 2 {
 								s.mend(cut)
 							}
 							s.require(s.takesAWrite(5*time.Second), "the ensemble takes no write under %d", s.view())

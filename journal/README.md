@@ -167,7 +167,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W92](w92-resend-whose-home-was-lost.md) | a resend whose request key was lost was told that nothing had changed (partly open) |
 | [W93](w93-claim-before-its-pools-version.md) | a subscriber got a claim before its pool's new version |
 | [W94](w94-claim-taken-and-deleted.md) | a basket that took a claim and deleted it guarded nothing |
-| [S7, L29 and L35](s07-l29-l35-left-open.md) | why the first election and short lists stay as they are (open) |
+| [L29, L35](s07-l29-l35-left-open.md) | why a root of two stops, and why an ensemble of three no longer does |
 | [S7](s07-the-first-election.md) | a new cluster waited for a founder that got no data |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
 | [S26](s26-others-replies.md) | one user's saved replies were held against the others (partly open) |
@@ -266,6 +266,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L23](l23-the-end-of-the-log.md) | damage to the end of the log passed for a torn write (partly open) |
 | [L31](l31-reads-among-baskets.md) | reads had no turn among baskets |
 | [L32](l32-a-frozen-leader-and-a-cut.md) | a frozen leader held up a follower (partly open) |
+| [L34](l34-idle-leaders-among-strained-nodes.md) | an idle leader stays among overloaded nodes (open) |
 | [L37](l37-memory-beyond-the-limit.md) | a node could outgrow its memory limit (partly open) |
 | [L42](l42-passwords-beside-an-own-authority.md) | `tutti certs` made no passwords beside an authority of your own |
 | [L43](l43-untested-releases-of-go.md) | another release of Go could make a node crash (open) |

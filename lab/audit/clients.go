@@ -228,8 +228,8 @@ type conn struct {
 
 // login is set in a scenario with credentials. Nodes then need TLS, and gateways only the password.
 var login struct {
-	tls      *tls.Config
-	password string
+	tls             *tls.Config
+	password, admin string
 }
 
 // dialer returns a way to connect from an address of its own, directly or through the proxies.

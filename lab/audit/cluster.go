@@ -326,7 +326,10 @@ var operatorFlags []string
 func tutti(limit time.Duration, args ...string) (string, int) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, *bin, append(args, operatorFlags...)...)
+	if !slices.Contains([]string{"serve", "gateway", "certs"}, args[0]) {
+		args = slices.Concat(args, operatorFlags)
+	}
+	cmd := exec.CommandContext(ctx, *bin, args...)
 	out, _ := cmd.CombinedOutput()
 	return strings.TrimSpace(string(out)), cmd.ProcessState.ExitCode()
 }
@@ -370,12 +373,17 @@ func (p *Proc) get(path string) (int, []byte) {
 	return r.StatusCode, b
 }
 
+func (p *Proc) ready() bool { code, _ := p.get("/readyz"); return code == 200 }
+
 // metrics returns nil if the process does not answer.
 func (p *Proc) metrics() map[string]float64 {
 	code, b := p.get("/metrics")
 	if code != 200 {
 		return nil
 	}
+	return parseMetrics(b)
+}
+func parseMetrics(b []byte) map[string]float64 {
 	m := map[string]float64{}
 	for line := range strings.Lines(string(b)) {
 		if f := strings.Fields(line); len(f) == 2 {

@@ -200,9 +200,9 @@ func lostWatch(c *Cluster, w goClient) {
 		return
 	}
 	g := c.gates[1]
-	cmd := exec.Command("timeout", "30", "node", "-e", `const r = new (require(process.argv[1]))(+process.argv[2], {connectionName: 'keeps-watch'}); r.on('error', () => {});
+	cmd := exec.Command("timeout", "30", "node", "-e", `const r = new (require(process.argv[1]))(+process.argv[2], {connectionName: 'keeps-watch', password: process.argv[3]}); r.on('error', () => {});
 		(async () => { await r.watch('seat'); console.log(await r.get('seat')); await new Promise(go => process.stdin.once('data', go));
-		console.log(await r.multi().set('seat', 'ann').exec() ? 'applied' : 'refused'); process.exit() })().catch(() => { console.log('refused'); process.exit() })`, modules, itoa(g.port))
+		console.log(await r.multi().set('seat', 'ann').exec() ? 'applied' : 'refused'); process.exit() })().catch(() => { console.log('refused'); process.exit() })`, modules, itoa(g.port), login.password)
 	in, _ := cmd.StdinPipe()
 	pipe, _ := cmd.StdoutPipe()
 	must(cmd.Start())
@@ -238,8 +238,11 @@ func request(c *http.Client, method, url string, headers ...string) int {
 	return answer.StatusCode
 }
 
-// doors tries what a browser or a tunnel might.
+// doors tries what a browser or a tunnel might, where there are no credentials.
 func doors(c *Cluster, w goClient) {
+	if login.tls != nil {
+		return
+	}
 	p := c.nodes[0]
 	for _, p := range []*Proc{p, c.gates[0]} {
 		alive, _ := p.get("/healthz")
@@ -280,7 +283,7 @@ func directories(c *Cluster, w goClient) {
 	expect("P77", v == "1" && dialGo(c, "127.0.0.1", false).Ensembles() == c.ens, "a second init changed the cluster")
 	p := c.nodes[0]
 	p.snapshot()
-	out, code := tutti(10*time.Second, "serve", "--name", p.name, "--data", p.snaps[0], "--listen", "127.0.0.1:17020", "--join", c.nodes[1].addr())
+	out, code := tutti(10*time.Second, append([]string{"serve", "--name", p.name, "--data", p.snaps[0], "--listen", "127.0.0.1:17020", "--join", c.nodes[1].addr()}, nodeFlags...)...)
 	expect("P77", code == 78, "a copied directory at another address ended with %d: %s", code, oneLine(out))
 
 	backup := filepath.Join(c.dir, "backup")

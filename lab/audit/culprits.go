@@ -52,7 +52,7 @@ func culprits(s *story) {
 
 // killedClient ends a connection whose write is waiting for slow disks.
 func killedClient(s *story) {
-	useNoCredentials() // The harness's connections lack the admin role.
+	defer asAdmin()()
 	s.open(scenario{nodes: 5, ens: 16, hooks: true})
 	w := dialGo(s.Cluster, "127.0.0.1", false)
 	defer w.Close()

@@ -398,10 +398,16 @@ func (x *X) moving(ids string, args ...string) {
 func (p *Proc) isIn(v view) bool { return slices.Contains(slices.Concat(v.Lists...), p.name) }
 
 type status struct {
-	RootLeader string `json:"root_leader"`
-	HealAfter  string `json:"heal_after"`
-	Ensembles  struct{ Serving, Moving, Queued int }
-	Nodes      []struct {
+	RootLeader     string `json:"root_leader"`
+	HealAfter      string `json:"heal_after"`
+	ResumeAfter    string `json:"resume_after"`
+	Address, Lease string
+	Peers          int
+	Upgrade        struct {
+		Version int `json:"cluster_version"`
+	}
+	Ensembles struct{ Serving, Moving, Queued int }
+	Nodes     []struct {
 		Name, State, ID string
 		Peers           int
 	}
@@ -748,7 +754,7 @@ func init() {
 			for _, n := range x.some(len(x.nodes)) {
 				term(n)
 				start(n)
-				expect("P82", until(patience, func() bool { code, _ := n.get("/readyz"); return code == 200 }), "%s did not become ready", n)
+				expect("P82", until(patience, n.ready), "%s did not become ready", n)
 			}
 		},
 		"killall": func(x *X) {

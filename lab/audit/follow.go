@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -61,4 +63,52 @@ func follow(x *X) {
 	b.from = b.to - mayLag - overlap("stall disk", "", b.to-mayLag, b.to)
 	x.backups = append(x.backups, b)
 	checked("P126", "cuts to be restored, and checked under P79 and P117", 2)
+}
+
+// oneFollower gives a follower a rival, a new password, a cluster that is down, and at last another cluster.
+func oneFollower(s *story) {
+	keys, dir := filepath.Join(s.home, "keys"), filepath.Join(s.home, "live")
+	old := useCredentials(keys)["read"]
+	s.open(scenario{nodes: 5, ens: 16})
+	f := s.newProc("follower", s.base+700)
+	f.args = slices.Concat([]string{"backup", dir, "--follow", "--addr", s.address(s.addrs()), "--metrics", f.addr(), "--password-file", keys + "/read.password"}, gateFlags)
+	start(f)
+	defer kill(f)
+	metric := func(name string) float64 { return parseMetrics(fetch(f, "/metrics"))["tutti_backup_"+name] }
+	goesOn := func(when string) {
+		before := metric("cuts_total")
+		expect("P132", until(30*time.Second, func() bool { return metric("cuts_total") > before+1 }), "in %s, no cuts were saved %s", s.name, when)
+	}
+	lagIsTrue := func() bool {
+		off := metric("lag_seconds") - secs(now()-cutAt(dir, now()))
+		return max(off, -off) < 2
+	}
+	refuses := func(whom string) {
+		out, code := s.cli(20*time.Second, "backup", dir, "--follow")
+		expect("P132", code > 0 && strings.Contains(out, dir), "in %s, the directory was not refused to %s: %s", s.name, whom, oneLine(out))
+	}
+	goesOn("at first")
+	refuses("a second follower")
+
+	awaitLogins := func(password, code string) {
+		for _, n := range s.nodes {
+			need(until(patience, func() bool { return codeOf(ask(0, n, "AUTH", password)) == code }), "%s has not reloaded its passwords", n)
+		}
+	}
+	next := fmt.Sprintf("%x", pad[:16])
+	sh("echo %s >%s/read.next.password", next, keys)
+	awaitLogins(next, "")
+	sh("cd %s; mv read.next.password read.password", keys)
+	awaitLogins(old, "WRONGPASS")
+	goesOn("with the new password")
+
+	expect("P132", until(20*time.Second, lagIsTrue), "in %s, the lag is %v s while cuts are saved", s.name, metric("lag_seconds"))
+	kill(append(s.shuffled(), s.gates...)...)
+	time.Sleep(5 * time.Second)
+	expect("P132", until(5*time.Second, lagIsTrue), "in %s, the lag of %v s is not the age of the last cut", s.name, metric("lag_seconds"))
+
+	kill(f)
+	s.Cluster = s.machines(scenario{nodes: 5, ens: 16})
+	s.found()
+	refuses("another cluster")
 }

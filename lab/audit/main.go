@@ -34,11 +34,12 @@ var (
 	rounds = flag.Int("rounds", 1, "go through each scenario's episodes this many times")
 	only   = flag.String("episodes", "", "run these episodes or stories, comma-separated, in place of the scenario's own")
 	lanes  = flag.Int("lanes", 0, "scenarios at once, each on four cores of its own (default: as many as fit, up to 6)")
-	// -tls checks the promises over TLS everywhere. It is off so that a run covers plain clusters too; use it once before
+	// -tls and -plain put TLS everywhere or nowhere. They are off so that a run covers both; use each once before
 	// a release. -record keeps evidence that is otherwise thrown away, and is off because that is large; use it to look
 	// into a run that passed. -strict excuses nothing, and is off because no server can close those gaps; use it to see
 	// them. None has a gain to measure. See journal/audit-of-47501fc.md.
 	secure    = flag.Bool("tls", false, "give every scenario credentials, and not just some")
+	insecure  = flag.Bool("plain", false, "give no scenario credentials, but for the checks that are about them")
 	narrow    = flag.Int("cores", 0, "run each scenario on this many cores, up to 4, in place of its own number")
 	busyLoops = flag.Int("busy", 0, "run this many busy loops beside each scenario, in place of its own number")
 	out       = flag.String("out", "", "where to keep logs and evidence (default: a new temporary directory)")
@@ -46,6 +47,7 @@ var (
 	strict    = flag.Bool("strict", false, "count it as broken if a stock client meets the gap that the documents except")
 	list      = flag.Bool("list", false, "list the scenarios")
 	released  = flag.String("released", "", "the absolute path of release 0.2.0's binary; ./run takes it from RELEASED")
+	previous  = flag.String("previous", "", "the absolute path of release 0.3.0's binary; ./run takes it from PREVIOUS")
 	child     = flag.String("child", "", "internal: run one scenario, with its data in this directory")
 )
 
@@ -78,6 +80,8 @@ func main() {
 		}
 	case len(chosen) == 0 || *which != "" && len(chosen) != len(strings.Split(*which, ",")):
 		giveUp("no such scenario; see -list")
+	case *secure && *insecure:
+		giveUp("give -tls or -plain, not both")
 	case *child != "":
 		if os.Getpid() != 1 {
 			giveUp("-child must have namespaces of its own")
@@ -165,7 +169,7 @@ func runAll(chosen []scenario) (results []Result) {
 		defer log.Close()
 		cmd := exec.Command("taskset", "-c", strings.Join(lane[:min(len(lane), cmp.Or(*narrow, s.cores, 4))], ","), "unshare", "--net", "--ipc", "--pid", "--fork", "--mount-proc", "--kill-child",
 			self, "-child", work, "-bin", *bin, "-office", *office, "-root", *root, "-out", dir, "-scenario", s.name, "-seed", fmt.Sprint(r.Seed), "-rounds", itoa(*rounds), "-episodes", *only, fmt.Sprint("-record=", *record),
-			fmt.Sprint("-tls=", *secure), "-released", *released, "-busy", itoa(*busyLoops))
+			fmt.Sprint("-tls=", *secure), fmt.Sprint("-plain=", *insecure), "-released", *released, "-previous", *previous, "-busy", itoa(*busyLoops))
 		cmd.Stdout, cmd.Stderr = log, log
 		cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "TUTTI_") })
 		mu.Lock()

@@ -254,7 +254,7 @@ func replaceIdle(s *story) {
 	n := s.addNode()
 	n.args[slices.Index(n.args, "--name")+1] = old.name
 	start(n)
-	expect("P70", until(45*time.Second, func() bool { code, _ := n.get("/readyz"); return code == 200 }), "in %s, the replacement of a dead node had not joined after 45 s", s.name)
+	expect("P70", until(45*time.Second, n.ready), "in %s, the replacement of a dead node had not joined after 45 s", s.name)
 }
 
 // twoBackups starts two backups at once into one directory. If either succeeds, the directory must be whole.
@@ -282,7 +282,7 @@ func twoBackups(s *story) {
 func renewal(s *story) {
 	const host = "127.0.0.11"
 	keys := filepath.Join(s.home, "credentials")
-	certs := func(more ...string) bool {
+	renew := func(more ...string) bool {
 		_, code := tutti(patience, append([]string{"certs", "--dir", keys}, more...)...)
 		return code == 0
 	}
@@ -299,12 +299,6 @@ func renewal(s *story) {
 	start(g)
 	need(s.sell(at(g, 10*time.Second), seats("early", 40), "ann") > 0, "the gateway does not serve")
 
-	flags := operatorFlags
-	renew := func(more ...string) bool {
-		operatorFlags = nil
-		defer func() { operatorFlags = flags }()
-		return certs(more...)
-	}
 	if !renew() && !expect("P92", renew("--hosts", host), "in %s, tutti certs refuses to renew", s.name) {
 		return
 	}

@@ -79,6 +79,8 @@ var scenarios = []scenario{
 	{name: "brinks", stories: "confirms overwrites doomed mtureboots"},
 	{name: "appetites", stories: "queuedscripts snapshots subscriptions lateuploads"},
 	{name: "edges", stories: "savedreplies fullbaskets lapsed punctual timeless gatewayhangups movedwatch shortlists"},
+	{name: "runbooks", stories: "rollingupgrade partialloss settings onefollower"},
+	{name: "reads", stories: "listings busyreads"},
 	{name: "names", stories: "namedjoin reloads nodns"},
 	{name: "tools", stories: "fromrelease culprits killedclient"},
 	{name: "elections", nodes: 5, ens: 64, hooks: true, ease: 3,
@@ -95,13 +97,20 @@ func useCredentials(dir string, flags ...string) (password map[string]string) {
 	useNoCredentials()
 	trust, password := credentials(dir, flags...)
 	login.tls, login.password, web.Transport = trust, password["write"], &http.Transport{TLSClientConfig: trust.Clone()}
-	gateFlags = []string{"--ca", dir + "/ca.crt"}
+	login.admin, gateFlags = password["admin"], []string{"--ca", dir + "/ca.crt"}
 	nodeFlags, operatorFlags = []string{"--credentials", dir}, []string{"--ca", dir + "/ca.crt", "--password-file", dir + "/admin.password"}
 	return password
 }
 
 func useNoCredentials() {
-	login.tls, login.password, web.Transport, nodeFlags, gateFlags, operatorFlags = nil, "", nil, nil, nil, nil
+	login.tls, login.password, login.admin, web.Transport, nodeFlags, gateFlags, operatorFlags = nil, "", "", nil, nil, nil, nil
+}
+
+// asAdmin has new connections log in with that role, until the function that it returns is called.
+func asAdmin() (undo func()) {
+	usual := login.password
+	login.password = login.admin
+	return func() { login.password = usual }
 }
 
 func (s scenario) create(dir string, base int) *Cluster {
@@ -124,7 +133,7 @@ func (s scenario) play(dir string) {
 		s.tell(dir)
 		return
 	}
-	if (s.tls || *secure) && s.instead == nil {
+	if s.tls && !*insecure || *secure {
 		useCredentials(filepath.Join(dir, "credentials"))
 	}
 	c := s.create(filepath.Join(dir, "cluster"), 14000)

@@ -104,6 +104,12 @@ var stories = map[string]func(*story){
 	"fromrelease":     fromRelease,
 	"culprits":        culprits,
 	"killedclient":    killedClient,
+	"rollingupgrade":  rollingUpgrade,
+	"listings":        listings,
+	"busyreads":       busyReads,
+	"partialloss":     partialLoss,
+	"settings":        restoredSettings,
+	"onefollower":     oneFollower,
 }
 
 // tell runs a scenario's stories one after another.
@@ -309,8 +315,30 @@ func (s *story) sell(t till, seats []string, buyer string, more ...string) (n in
 	return n
 }
 
+// sellBasket writes seats of any slots in one request with a fresh key, and reports whether that was acknowledged.
+func (s *story) sellBasket(t till, seats []string, buyer string) bool {
+	args := []string{"CAS.DO", "request" + itoa(newID(0))}
+	for _, seat := range seats {
+		args = append(args, "SET", seat, buyer)
+	}
+	if reply, _ := t(args...).([]any); len(reply) == 0 || reply[0] != int64(1) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seat := range seats {
+		s.sold[seat] = buyer
+	}
+	return true
+}
+
 // trade sells new seats all the time, until the function that it returns is called.
 func (s *story) trade(t till, prefix string) (stop func()) {
+	return every(d(20), func(i int) { s.sell(t, []string{prefix + itoa(i)}, "fan"+itoa(i)) })
+}
+
+// every starts f again and again, without waiting for it. The function that it returns ends that, and waits.
+func every(pause time.Duration, f func(i int)) (stop func()) {
 	over := make(chan struct{})
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -318,8 +346,8 @@ func (s *story) trade(t till, prefix string) (stop func()) {
 			select {
 			case <-over:
 				return
-			case <-time.After(d(20)):
-				wg.Go(func() { s.sell(t, []string{prefix + itoa(i)}, "fan"+itoa(i)) })
+			case <-time.After(pause):
+				wg.Go(func() { f(i) })
 			}
 		}
 	})

@@ -273,6 +273,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L50 to L69](l50-narrowed-promises.md) | promises that had got narrower |
 | [L55](l55-stalled-disk-and-restart.md) | holds ended late after an outage (open after a reboot, with a proof) |
 | [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |
+| [L73](l73-promises-that-the-audit-left-out.md) | promises that the audit left out |
 | [L74, L75 and L80](l74-late-holds-passed.md) | the checks let holds end late, and excused too much after a disaster |
 | [L76](l76-commit-by-the-view-before.md) | the simulator accepted a commit by the view before |
 | [L77 to L86](l77-loosened-tests.md) | a second look at tests that were changed |

@@ -19,3 +19,4 @@ We then ran all of `.ci/run` beside a load of 140 on 32 cores, and read every fa
 
 - `TestAUsersLifeFromAddToRestore` expected a refusal to be a watch's first event. Progress comes by a timer, and came first. The test now passes over those events.
 - Two tests of backups could not found their clusters of 256 ensembles within two minutes, under the race detector. That looks like [a storm of elections](s19-long-rounds-of-ticks.md), which is a known issue. The tests are unchanged, but their lane now has three cores for each cluster, where it had two.
+- In a second such run, `TestARemovalOfSeveralNodesFailsIfAnyIsCalledOff` called a removal off as soon as the root showed it. But the root had changed its leader before confirming that order, so the command, which was still running, gave it again. The test now waits until the command has given its orders.

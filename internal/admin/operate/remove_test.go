@@ -3,6 +3,7 @@ package operate_test
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/admin"
@@ -32,8 +33,9 @@ func TestARemovalOfSeveralNodesFailsIfAnyIsCalledOff(t *testing.T) {
 	// It has the only copy of its keys, so its removal cannot finish.
 	c.Node(stays).Freeze()
 	go func() { removed <- remover.Remove(devtest.Context(t), []string{goes, stays}) }()
+	// Until its first output, the command may repeat an order that the root has not confirmed.
 	c.eventually(func() error {
-		if plan, err := other.Plan(devtest.Context(t)); err != nil || plan.Load(stays).State == "active" {
+		if plan, err := other.Plan(devtest.Context(t)); err != nil || plan.Load(stays).State == "active" || !said.reached.Load() {
 			return errors.Join(errors.New("it is not leaving yet"), err)
 		}
 		return nil
@@ -49,10 +51,12 @@ func TestARemovalOfSeveralNodesFailsIfAnyIsCalledOff(t *testing.T) {
 // slowTerminal holds a command up at its first output.
 type slowTerminal struct {
 	strings.Builder
+	reached atomic.Bool
 	allowed chan struct{}
 }
 
 func (s *slowTerminal) Write(b []byte) (int, error) {
+	s.reached.Store(true)
 	<-s.allowed
 	return s.Builder.Write(b)
 }

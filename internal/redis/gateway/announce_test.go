@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/redis/resp"
@@ -18,6 +20,27 @@ import (
 type follower struct{ *testNode }
 
 func (follower) Self() quorum.NodeID { return testNodeID + 1 }
+
+// startFollower returns a node and where it listens. It advertises that too, unless it is given another address.
+func startFollower(t *testing.T, leader *testNode, advertised string, passwords func(user, password string) *auth.Grant) (*resp.Server, string) {
+	l := listenAnywhere(t)
+	near := follower{newTestNode(l)}
+	near.routes.State, _ = new(meta.State).Merge(meta.Delta{Records: []meta.Record{
+		&meta.Cluster{ID: 1, Ensembles: testEnsembles},
+		&meta.Node{ID: testNodeID, ClientAddr: leader.addr},
+		&meta.Node{ID: near.Self(), ClientAddr: cmp.Or(advertised, near.addr)},
+	}})
+	server := resp.NewServer(resp.Config{Backend: near, Embed: Embed, Authenticate: passwords})
+	go server.Serve(l)
+	t.Cleanup(func() { server.Shutdown(context.Background()) })
+	return server, near.addr
+}
+
+func callNode(t *testing.T, addr string) *testCaller {
+	socket, err := net.Dial("tcp", addr)
+	must(t, err)
+	return newCaller(t, socket)
+}
 
 // slowLink holds back the first input that has a word in it.
 type slowLink struct {
@@ -30,6 +53,15 @@ type slowLink struct {
 type slowSocket struct {
 	net.Conn
 	link *slowLink
+}
+
+func (l *slowLink) hasSeen() bool {
+	select {
+	case <-l.held:
+		return true
+	default:
+		return false
+	}
 }
 
 func (l *slowLink) Accept() (net.Conn, error) {
@@ -52,23 +84,9 @@ func TestAHangUpAtANodeIsFinalForReadsAtTheLeader(t *testing.T) {
 	t.Parallel()
 	for hangsUp, want := range map[bool]string{true: "nil", false: "hold:ann"} {
 		link := &slowLink{Listener: listenAnywhere(t), word: "hold:ann", held: make(chan struct{}), released: make(chan struct{})}
-		leader, l := startNode(t, link, nil), listenAnywhere(t)
-		near := follower{newTestNode(l)}
-		near.routes.State, _ = new(meta.State).Merge(meta.Delta{Records: []meta.Record{
-			&meta.Cluster{ID: 1, Ensembles: testEnsembles},
-			&meta.Node{ID: testNodeID, ClientAddr: leader.addr},
-			&meta.Node{ID: near.Self(), ClientAddr: near.addr},
-		}})
-		server := resp.NewServer(resp.Config{Backend: near, Embed: Embed})
-		go server.Serve(l)
-		defer server.Shutdown(context.Background())
-		dial := func(addr string) *testCaller {
-			socket, err := net.Dial("tcp", addr)
-			must(t, err)
-			return newCaller(t, socket)
-		}
-
-		writer, reader := dial(near.addr), dial(leader.addr)
+		leader := startNode(t, link, nil)
+		server, near := startFollower(t, leader, "", nil)
+		writer, reader := callNode(t, near), callNode(t, leader.addr)
 		began := time.Now()
 		writer.send("SET seat hold:ann")
 		<-link.held
@@ -90,5 +108,43 @@ func TestAHangUpAtANodeIsFinalForReadsAtTheLeader(t *testing.T) {
 		if got != want && !failed {
 			t.Errorf("the seat was read as free, and then as %s; want %s", got, want)
 		}
+	}
+}
+
+// lastReply sends commands on a new connection. On a busy machine they may run out of time.
+func lastReply(t *testing.T, addr string, commands ...string) (reply string) {
+	c := callNode(t, addr)
+	defer c.Close()
+	for _, command := range commands {
+		c.send(command)
+		reply = c.reply()
+	}
+	return reply
+}
+
+// Behind NAT, a machine may get no answer at its own public address.
+func TestANodeForwardsThoughItCannotReachItself(t *testing.T) {
+	t.Parallel()
+	silent := listenAnywhere(t)
+	defer silent.Close()
+	_, near := startFollower(t, startNode(t, listenAnywhere(t), nil), silent.Addr().String(), nil)
+	await(t, "a write succeeds", func() bool { return lastReply(t, near, "SET seat ann") == "OK" })
+}
+
+// Such a user gets no truce, so a busy slot would void every announcement.
+func TestAReadOnlyUsersScriptIsForwardedWithoutAnAnnouncement(t *testing.T) {
+	t.Parallel()
+	reads := func(string, string) *auth.Grant { return auth.NewGrant(auth.Rights{Role: auth.Read}) }
+	released := make(chan struct{})
+	close(released)
+	announcement := &slowLink{Listener: listenAnywhere(t), word: "TUTTI.ANNOUNCE", held: make(chan struct{}), released: released}
+	script := &slowLink{Listener: announcement, word: "return(7)", held: make(chan struct{}), released: released}
+	_, near := startFollower(t, startNode(t, script, reads), "", reads)
+	await(t, "the leader has the script", func() bool {
+		lastReply(t, near, "AUTH any", "EVAL return(7) 1 seat")
+		return script.hasSeen()
+	})
+	if announcement.hasSeen() {
+		t.Error("the script was announced")
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
@@ -55,7 +56,7 @@ func (e *embedded) Close() {
 func (e *embedded) Open(login resp.Login, from netip.Addr, sender *kv.Sender, charged *fair.Account) resp.Passage {
 	used := e.acquire(login)
 	c := e.newCaller(from, sender, &used.account, charged)
-	return passage{c, func() { e.release(login, used) }}
+	return passage{c, login.Grant == nil || login.Grant.Role >= auth.Write, func() { e.release(login, used) }}
 }
 
 // AwaitWrites implements resp.Onward.
@@ -70,11 +71,15 @@ func (e *embedded) AwaitWrites(slot int, arrived time.Time) *wire.Error {
 
 type passage struct {
 	*caller
-	release func()
+	canWrite bool
+	release  func()
 }
 
 // Forward implements resp.Passage. A node does not say what else is in its input.
 func (p passage) Forward(commands []*resp.Forwarded) {
+	for _, f := range commands {
+		f.Writes = f.Writes && p.canWrite // A reader's script needs no announcement, and could get no truce for one.
+	}
 	p.onlyReads = !slices.ContainsFunc(commands, func(f *resp.Forwarded) bool { return f.Writes })
 	p.caller.Forward(commands)
 }

@@ -124,6 +124,8 @@ func (all *lessons) isDue(c *conn, routes *meta.Routes, at int, first bool) bool
 	}
 	lasted, onceOwn := c.server.tenures.of(routes, at, now)
 	switch {
+	case mayBeTooLargeToForward(c):
+		return true
 	case c.local.steering.forwarding.Load() > 0:
 		return false // With a new map, the client's next commands could overtake those.
 	case c.server.tenures.isNewcomer(routes, at, now) && !c.local.staysOn(at):
@@ -135,6 +137,15 @@ func (all *lessons) isDue(c *conn, routes *meta.Routes, at int, first bool) bool
 	}
 	// Unless an old map may have named this node, the time counts from when the client came.
 	return onceOwn && lasted >= lessonAfter || now.Sub(all.since) >= lessonAfter
+}
+
+// mayBeTooLargeToForward is about the call in hand, together with any transaction that it joins. Their cost is far more than their framing.
+func mayBeTooLargeToForward(c *conn) bool {
+	cost := c.call.Cost()
+	if c.inMulti() {
+		cost += c.multi.cost
+	}
+	return cost > wire.WrappedLimits.Bytes/3 // Too many arguments also cost more than this.
 }
 
 func (all *lessons) haveRoom(c *conn, routes *meta.Routes) bool {

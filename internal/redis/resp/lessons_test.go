@@ -185,3 +185,18 @@ func TestKnownW90ABusyClientWithAnOldMapDoesNotCountAKeyThatItHasJustWritten(t *
 	}
 	knownbug.Expect(t, "W90", wrong)
 }
+
+func TestATransactionThatIsTooLargeToForwardIsRedirected(t *testing.T) {
+	f := start(t, Config{})
+	f.node.giveAway(3)
+	c, last := f.dial(), ""
+	c.script("MULTI => OK")
+	for range 10 {
+		c.Write(encode("SET", "a", strings.Repeat("x", 1<<20)))
+		last = c.reply()
+	}
+	if !strings.HasPrefix(last, "MOVED") {
+		t.Errorf("the last command gets %q", last)
+	}
+	c.script("EXEC => EXECABORT...")
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,7 +34,7 @@ type Onward interface {
 
 // Login is how a connection's commands are presented to other nodes. A node adds no rights of its own.
 type Login struct {
-	// Cluster is NAME@HOST:PORT, with the address of this node.
+	// Cluster is NAME@HOST:PORT,HOST:PORT, with the addresses of this node and a few others.
 	Cluster        string
 	User, Password string
 	// Grant is what this node has made of the password, or nil if there are none.
@@ -69,7 +70,16 @@ func (p *latePassage) clusterIn(state *meta.State) string {
 	if !p.pass.Covers(name.Generation) {
 		name.Generation = p.pass.Generation
 	}
-	return name.String() + "@" + cmp.Or(state.Node(p.conn.server.Backend.Self()), new(meta.Node)).ClientAddr
+	// Behind NAT, a node may not reach its own address.
+	const mostSeeds = 4
+	self := cmp.Or(state.Node(p.conn.server.Backend.Self()), new(meta.Node))
+	seeds := []string{self.ClientAddr}
+	for _, n := range state.Nodes() {
+		if len(seeds) < mostSeeds && n.ID != self.ID && n.State < meta.Lost {
+			seeds = append(seeds, n.ClientAddr)
+		}
+	}
+	return name.String() + "@" + strings.Join(seeds, ",")
 }
 
 // outdated reports whether the cluster has been renamed since the passage was opened. A client that gives no name follows that.

@@ -71,6 +71,8 @@ func TestWrongClocksCutOffTogether(t *testing.T) {
 			setClocks(by, wrong...)
 			reboot(s.nodes...)
 			s.pass(s.leases(10))
+			// Five wrong clocks leave no right one to spare, and a node without peers is asked only once somebody draws it as a contact.
+			s.await("the time is found", func() bool { return len(wrong) < 5 || s.allKnowTime() })
 		},
 		"creeping": func(s *story, wrong []*node, by time.Duration) {
 			for i := range time.Duration(500) {

@@ -91,7 +91,8 @@ func (w *world) declareLost(lost *node) {
 }
 
 func (w *world) allKnowLost(lost *node) bool {
-	return !w.stormy && w.anyNode(func(n *node) bool { return n.member() && !lost.knownLostTo(n) }) == nil
+	return !w.stormy && w.anyNode(func(n *node) bool { return n.member() && !lost.knownLostTo(n) }) == nil &&
+		len(w.nodesWhere(lost.knownLostTo)) > 0 // Every node may still be paused.
 }
 
 func (n *node) knownLostTo(o *node) bool {

@@ -56,7 +56,12 @@ func (w *world) patience() time.Duration {
 // settleExcusing is settle, except that some nodes may stay set aside.
 func (w *world) settleExcusing(mayBeAside func(*node) bool) {
 	patience, quiet := w.patience(), w.leases(2.5)
+	copied := copies{}
 	for start := w.now; ; w.pass(w.lease / 2) {
+		if copied.advance(w) {
+			// With steps of one key on a slow network, a few copies in a row can take all the patience.
+			start = min(start+w.lease/2, w.now)
+		}
 		trouble := "the cluster never goes quiet"
 		if late := w.now-start > patience; late || w.now-w.busyAt >= quiet {
 			if unhealed := w.unhealed(mayBeAside); unhealed != "" {
@@ -67,6 +72,26 @@ func (w *world) settleExcusing(mayBeAside func(*node) bool) {
 			w.require(!late, "no recovery: %s", trouble)
 		}
 	}
+}
+
+// copies has the most keys that each learner has been seen to hold. A copy that goes round in circles adds nothing to it.
+type copies map[learner]int
+
+type learner struct {
+	ensemble quorum.EnsembleID
+	node     quorum.NodeID
+}
+
+// advance reports whether any learner holds more keys than ever.
+func (c copies) advance(w *world) (further bool) {
+	for e := range w.latest.Ensembles() {
+		for _, id := range e.View.New.Without(e.View.Old...) {
+			if p, l := w.node(id).peer(e.ID), (learner{e.ID, id}); e.View.Learning && p != nil && p.Keys.Len() > c[l] {
+				c[l], further = p.Keys.Len(), true
+			}
+		}
+	}
+	return further
 }
 
 // unhealed says what is still wrong with the cluster, if anything.

@@ -8,4 +8,4 @@ An independent test had 200 connections delete the same 4,000 keys of one slot, 
 
 **Later.** [A later fence](fence-without-patience.md) has a cheaper sweep, and keeps all keys apart again.
 
-**Tests.** `admission.TestAWideWriteIsWaitedForUnderItsLastKey`.
+**Tests.** `admission.TestASweepAsksAboutAWideWriteOnlyOnceForEachSlot` and `admission.TestAWideWriteIsWaitedForUnderItsLastKey`.

@@ -169,6 +169,30 @@ func TestOnlyABulkLoadGainsTimeAndOnlyFromAnAnswerOfTheCluster(t *testing.T) {
 	}
 }
 
+// Each question may go through all of a write's keys, under the lock that all commands share.
+func TestASweepAsksAboutAWideWriteOnlyOnceForEachSlot(t *testing.T) {
+	const writers, keys = 50, 1000
+	var uses Footprint
+	for i := range keys {
+		uses.Add(Writes, fmt.Appendf(nil, "{%d}%d", i%2, i))
+	}
+	f, asked := new(Fence), 0
+	for i := range writers {
+		from := connected()
+		from.Stuck = func(Footprint, time.Duration, int) bool { asked++; return false }
+		write, entries := f.Enter(Arrival{Uses: uses, From: from, Now: began.Add(time.Duration(i) * time.Second)}), 0
+		for e := write.entries; e != nil; e = e.sibling {
+			entries++
+		}
+		if f.Await(write, math.MaxInt64, func() {}); entries > 3*keys {
+			t.Fatalf("write %d takes %d entries", i, entries)
+		}
+	}
+	if f.Insist(began.Add(time.Hour)); asked != 2 {
+		t.Errorf("it has asked %d times", asked)
+	}
+}
+
 func TestAWideWriteIsWaitedForUnderItsLastKey(t *testing.T) {
 	f, a := new(Fence), Arrival{From: connected(), Now: began}
 	for i := range 4000 {

@@ -85,8 +85,9 @@ func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
 		}
 	}
 	f.callRoll(r, now)
+	moving := map[writeInSlot]bool{}
 	for _, q := range queues {
-		wakes = f.clearWay(q, now, wakes)
+		wakes = f.clearWay(q, now, moving, wakes)
 	}
 	for _, t := range f.awaited {
 		if t.wake != nil && t.until <= now && !t.from.inBulk {
@@ -110,8 +111,14 @@ func (f *Fence) inTheWay(now mono.Time) (queues []*queue, some bool) {
 	return queues, len(f.awaited) > 0
 }
 
+type writeInSlot struct {
+	write *Ticket
+	slot  uint16
+}
+
 // clearWay refuses the first writes of a queue for as long as they are Stuck, and ends the waits that are over.
-func (f *Fence) clearWay(q *queue, now mono.Time, wakes []func()) []func() {
+// Those that are not go into moving, since a wide write is first in many queues.
+func (f *Fence) clearWay(q *queue, now mono.Time, moving map[writeInSlot]bool, wakes []func()) []func() {
 	for {
 		before := q.taken.first
 		if q.passLoad(); q.taken.first != before {
@@ -121,7 +128,11 @@ func (f *Fence) clearWay(q *queue, now mono.Time, wakes []func()) []func() {
 			return wakes
 		}
 		w := q.taken.first.ticket
-		if w.launched || !q.awaits(w) || w.from.Stuck == nil || !w.from.Stuck(w.uses, now.Sub(w.entered), int(q.slot)) {
+		if w.launched || !q.awaits(w) || moving[writeInSlot{w, q.slot}] {
+			return wakes
+		}
+		if w.from.Stuck == nil || !w.from.Stuck(w.uses, now.Sub(w.entered), int(q.slot)) {
+			moving[writeInSlot{w, q.slot}] = true
 			return wakes
 		}
 		w.stage.Store(uint32(Refused))

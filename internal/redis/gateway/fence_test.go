@@ -308,11 +308,12 @@ func TestAReadWaitsForTheEndOfAPipelineThatIsBeingAnswered(t *testing.T) {
 	reader.insist("GET {k}seat", "ann")
 }
 
-// insist sends a read for as long as its time runs out.
+// insist sends a read again, a few times, if its time runs out.
 func (c *testCaller) insist(read, want string) {
 	c.t.Helper()
+	const mostTries = 8
 	got := "NOTAPPLIED"
-	for strings.Contains(got, "NOTAPPLIED") {
+	for try := 0; try < mostTries && strings.Contains(got, "NOTAPPLIED"); try++ {
 		c.send(read)
 		got = c.reply()
 	}

@@ -38,6 +38,12 @@ func (c *Call) Span(s Span) {
 	}
 }
 
+// CallOff has a Span that is under way end as soon as its outcome is final. The call must not be used for another.
+func (c *Client) CallOff(span *Call) {
+	span.cancelled.Store(true)
+	c.sweeper.noteCancel()
+}
+
 // conductor carries out the steps of a basket.Coordinator, each as a call of its own.
 type conductor struct {
 	client          *Client

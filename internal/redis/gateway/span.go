@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -16,7 +17,9 @@ import (
 // span is a command whose keys are in several slots. The Go client coordinates it.
 // It starts once it has its turn in each of those, and takes effect by the one step before which Waiting is asked.
 type span struct {
-	caller  *caller
+	caller *caller
+	// account is the caller's, which may change as soon as the command has been answered.
+	account *account
 	command *resp.Forwarded
 	args    command.Args
 	// room is how much of the command's ReplyLimit is for values.
@@ -27,6 +30,8 @@ type span struct {
 	awaited int
 	// answered is as in a line.
 	answered time.Time
+	// review is nil unless the call is under way. It is under the caller's lock.
+	review *time.Timer
 }
 
 // valueCopies is how often a value is held on its way to the reply.
@@ -34,7 +39,7 @@ const valueCopies = 4
 
 // Span implements resp.Upstream.
 func (c *caller) Span(f *resp.Forwarded, call command.Call) {
-	s := &span{caller: c, command: f, args: call.Args, room: f.ReplyLimit / valueCopies}
+	s := &span{caller: c, account: c.account, command: f, args: call.Args, room: f.ReplyLimit / valueCopies}
 	s.call.Done = func(*client.Call) { s.ended() }
 	slots := f.Uses.Slots()
 	s.turns, s.awaited = make([]turn, len(slots)), 1
@@ -67,6 +72,8 @@ func (s *span) start() {
 	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
 	s.call.Timeout = time.Until(deadline)
 	switch {
+	case f.Writes && c.hungUpBy(c.gateway.pauses.instant(time.Now())):
+		s.fail(errHungUp)
 	case s.call.Timeout <= 0 && cluster == nil:
 		s.fail(notApplied(c.account.lastTrouble()))
 	case s.call.Timeout <= 0, f.Ticket.Stage() == admission.Refused:
@@ -78,8 +85,48 @@ func (s *span) start() {
 		c.gateway.awaitFence(f.Ticket, deadline, s.takeTurn)
 	default:
 		s.call.Span(client.Span{Args: s.args, Room: s.room, Sender: s, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
+		s.watchForOutage(cluster)
 		cluster.Start(&s.call)
 	}
+}
+
+// watchForOutage calls off an undecided span that needs a slot which is down, once it keeps its caller's later commands from a sound one.
+func (s *span) watchForOutage(cluster *client.Client) {
+	const every = 20 * time.Millisecond
+	c, ticket := s.caller, s.command.Ticket
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.review = time.AfterFunc(every, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if s.review == nil {
+			return
+		}
+		if ticket.Stage() != admission.Launched && slices.ContainsFunc(s.spared(), (*turn).IsAwaited) {
+			cluster.CallOff(&s.call)
+		} else {
+			s.review.Reset(every)
+		}
+	})
+}
+
+// spared returns the turns in sound slots, if any of the others is down.
+func (s *span) spared() (sound []*turn) {
+	cluster := s.account.client.Load()
+	if cluster == nil {
+		return nil
+	}
+	if isDown := cluster.Outage(patience); isDown != nil {
+		for i := range s.turns {
+			if !isDown(s.turns[i].Slot) {
+				sound = append(sound, &s.turns[i])
+			}
+		}
+	}
+	if len(sound) == len(s.turns) {
+		return nil
+	}
+	return sound
 }
 
 // Waiting implements client.Sender.
@@ -98,11 +145,15 @@ func (s *span) hindrance(now time.Time) *wire.Error {
 func (*span) Prefetch() {}
 
 func (s *span) ended() {
+	s.caller.mu.Lock()
+	s.review.Stop()
+	s.review = nil
+	s.caller.mu.Unlock()
 	f, err := s.command, s.call.Err
 	switch refusal := nodeError(err); {
 	case err == nil:
 		s.caller.gateway.reply(f, wire.Encode(f.RESP3, func(out *wire.Output) { writeSpanned(out, s.call.Reply) }))
-		s.endTurns(time.Now())
+		s.endTurns(time.Now(), nil)
 	case errors.Is(err, client.ErrUnknown) && refusal != nil && refusal.Code == wire.Err:
 		s.fail(refusal) // Sending it again would tell no more.
 	case !errors.Is(err, client.ErrNotApplied):
@@ -120,13 +171,18 @@ func (s *span) ended() {
 
 func (s *span) fail(err *wire.Error) {
 	s.caller.gateway.fail(s.command, s.answered, err)
-	s.endTurns(s.answered)
+	s.endTurns(s.answered, s.spared())
 }
 
-func (s *span) endTurns(answered time.Time) {
+// endTurns is given what spared returns. The outage is not held against the commands behind those.
+func (s *span) endTurns(answered time.Time, spared []*turn) {
 	s.caller.detours.remove(s)
 	for i := range s.turns {
-		s.caller.endTurn(&s.turns[i], answered)
+		if t := &s.turns[i]; slices.Contains(spared, t) {
+			s.caller.endTurn(t, time.Now())
+		} else {
+			s.caller.endTurn(t, answered)
+		}
 	}
 }
 

@@ -3,11 +3,14 @@ package gateway
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
@@ -97,4 +100,36 @@ func TestRequestsAcrossSlotsKeepTheirOrderWhateverTheirVerbs(t *testing.T) {
 		tries.Store(1 << 20)
 		c.expect("[1 ...", "[0 1]")
 	})
+}
+
+func TestARequestThatNeedsADeadSlotFailsNoLaterOneInSoundSlots(t *testing.T) {
+	for name, first := range map[string][]string{"it has started": nil, "it waits for its turn": {"GET b"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := listenAnywhere(t)
+			c := call(t, gatewayTo(t, choosy{newTestNode(l), kv.NoQuorum, func(r *kv.Request) bool { return r.Slot == slot.Of("b") }}, l))
+			// If each took all of its time, they would outlast the connection's deadline.
+			const pairs = int(3 * testPatience / answerWithin)
+			c.send(append(first, slices.Repeat([]string{"MSET a 1 b 1", "MSET a 2 x 2"}, pairs)...)...)
+			for range first {
+				c.reply()
+			}
+			c.expect(slices.Repeat([]string{"NOTAPPLIED...", "OK"}, pairs)...)
+		})
+	}
+}
+
+func TestNoRequestAcrossSlotsIsStartedAfterItsCallerHasHungUp(t *testing.T) {
+	n, g, c := setUp(t)
+	ahead := g.takeInWrite("a")
+	ahead.Launch(admission.Prompt)
+	c.send(append(slices.Repeat([]string{"MSET a 1 b 1"}, 2*admission.Depth), "MSET a 1 last 1")...)
+	await(t, "all have been taken in", func() bool { return g.fences("last") })
+	before := n.seen()
+	c.Close()
+	g.leave(ahead, time.Now())
+	await(t, "all have ended", func() bool { return !g.fences("last") })
+	if steps := n.seen() - before; steps > admission.Depth {
+		t.Errorf("the node has had %d of their steps", steps)
+	}
 }

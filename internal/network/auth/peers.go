@@ -26,12 +26,13 @@ func HandshakeWithPeer(c *tls.Conn) error {
 	return c.HandshakeContext(context.WithValue(context.Background(), connKey{}, c))
 }
 
-// add takes the context of a handshake.
+// add takes the context of a handshake, any number of times.
 func (p *peerConns) add(handshake context.Context) {
 	if c, ok := handshake.Value(connKey{}).(*tls.Conn); ok {
 		key := any(weak.Make(c))
-		p.all.Store(key, nil)
-		runtime.AddCleanup(c, p.all.Delete, key)
+		if _, known := p.all.LoadOrStore(key, nil); !known {
+			runtime.AddCleanup(c, p.all.Delete, key)
+		}
 	}
 }
 

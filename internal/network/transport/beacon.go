@@ -89,7 +89,7 @@ func (c *conn) flash() {
 		if _, err := c.Read(make([]byte, 1)); err != nil {
 			return
 		}
-		c.link.adopt(c)
+		c.link.adopt(c, nil)
 	}
 	if remove, err := c.link.t.beacon.Add(s, c.stock); err == nil {
 		defer remove()

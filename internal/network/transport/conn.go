@@ -82,7 +82,7 @@ func (c *conn) read() {
 		}
 		if !offered {
 			offered = true
-			c.link.adopt(c)
+			c.link.adopt(c, nil)
 		}
 		t.receivedFrames.Add(uint64(d.frames))
 		t.receivedBytes.Add(uint64(d.frames*headerBytes + len(d.payload)))

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,8 +19,8 @@ const greetingTimeout = 10 * time.Second
 
 var errNoAddress = errors.New("it is not a member, as far as this node knows")
 
-// dial connects the link, unless the peer does so first.
-func (l *link) dial(ctx context.Context) error {
+// dial connects the link, unless the peer does so first. It replaces no connection but old, which may be nil.
+func (l *link) dial(ctx context.Context, old *conn) error {
 	t := l.t
 	node := t.cfg.Meta().Node(l.peer)
 	if node == nil || node.State == meta.Removed {
@@ -35,7 +36,7 @@ func (l *link) dial(ctx context.Context) error {
 	}
 	tune(stream, patience)
 	if stream = direct.Conn(stream); t.cfg.TLS != nil {
-		stream = tls.Client(newUnderlay(stream), forHost(t.cfg.TLS, node.PeerAddr))
+		stream = clientTLS(stream, t.cfg.TLS, node.PeerAddr)
 	}
 	lane := l.lane
 	if lane == flashes && t.sealsFlashes() {
@@ -46,7 +47,7 @@ func (l *link) dial(ctx context.Context) error {
 			return err
 		}
 		err := readVerdict(stream)
-		if err == nil && lane == sealedFlashes {
+		if err == nil && lane == sealedFlashes && cmp.Or(l.current(), old) == old {
 			_, err = stream.Write(flashByte) // for which the other end waits
 		}
 		return err
@@ -54,18 +55,11 @@ func (l *link) dial(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c := newConn(l, stream, lane, true); !l.adopt(c) || !t.spawn(c.read) {
+	c := newConn(l, stream, lane, true)
+	if !l.adopt(c, old) || !t.spawn(c.read) {
 		c.close()
 	}
 	return nil
-}
-
-func forHost(cfg *tls.Config, addr string) *tls.Config {
-	if cfg.ServerName == "" {
-		cfg = cfg.Clone()
-		cfg.ServerName, _, _ = net.SplitHostPort(addr)
-	}
-	return cfg
 }
 
 // answer serves an accepted connection to its end.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/tcp"
@@ -35,6 +36,8 @@ type link struct {
 	next *link
 	// tendedAt is for Beacon.Aim.
 	tendedAt time.Time
+	// renewing is set while renew runs.
+	renewing atomic.Bool
 
 	mu    sync.Mutex
 	queue *frame
@@ -131,7 +134,7 @@ func (l *link) drain() {
 // connect makes one attempt. If that fails, it drops the queue, which would only go stale,
 // and pauses.
 func (l *link) connect(ctx context.Context) {
-	err := l.dial(ctx)
+	err := l.dial(ctx, nil)
 	if err == nil || ctx.Err() != nil {
 		return
 	}
@@ -172,12 +175,13 @@ func (l *link) connect(ctx context.Context) {
 
 // adopt offers a connection for writing, and reports whether it was taken.
 //
-// A peer dials only when it has no connection, so its new one replaces ours. The exception
+// One that this node has dialled replaces only the outdated one, if there is any.
+// A peer dials only when it needs a new connection, so that replaces ours. The exception
 // is when both dialled at once. Then both sides settle on the lower node's.
-func (l *link) adopt(c *conn) bool {
+func (l *link) adopt(c, outdated *conn) bool {
 	l.mu.Lock()
 	old := l.conn
-	if old != nil && (c.dialled || old.dialled && l.t.cfg.Self < l.peer && time.Since(old.opened) < crossingTime) {
+	if old != nil && (c.dialled && old != outdated || !c.dialled && old.dialled && l.t.cfg.Self < l.peer && time.Since(old.opened) < crossingTime) {
 		l.mu.Unlock()
 		return false
 	}

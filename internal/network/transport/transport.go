@@ -110,6 +110,9 @@ func New(cfg Config) *Transport {
 	t := &Transport{cfg: cfg, idleAfter: time.Minute}
 	t.beacon = beacon.Start(cfg.FlashAfter)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	if cfg.TLS != nil {
+		t.spawn(t.renewLanes)
+	}
 	return t
 }
 

@@ -21,6 +21,8 @@ type underlay struct {
 	vouchedAt atomic.Int64
 	// wanting is set while TLS waits for more although it has been fed.
 	wanting atomic.Bool
+	// outdated is set in the handshake, unless this end's certificate cannot change: see show.
+	outdated func() bool
 }
 
 func newUnderlay(c net.Conn) *underlay { return &underlay{Conn: c, born: time.Now()} }
@@ -53,8 +55,28 @@ func (u *underlay) sinceVouched() time.Duration {
 	return time.Since(u.born) - time.Duration(u.vouchedAt.Load())
 }
 
+// clientTLS is tls.Client for a connection that has been dialled to addr.
+func clientTLS(c net.Conn, config *tls.Config, addr string) *tls.Conn {
+	u := newUnderlay(c)
+	if config = config.Clone(); config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	if pick := config.GetClientCertificate; pick != nil {
+		config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return show(u, pick, request)
+		}
+	}
+	return tls.Client(u, config)
+}
+
 // ListenTLS is tls.NewListener for a port that a Transport serves.
 func ListenTLS(l net.Listener, config *tls.Config) net.Listener {
+	if pick := config.GetCertificate; pick != nil {
+		config = config.Clone()
+		config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return show(hello.Conn.(*underlay), pick, hello)
+		}
+	}
 	return tls.NewListener(underlaid{l}, config)
 }
 

@@ -48,7 +48,7 @@ Keys come only from a restore, or through a member's client port. Each founder o
 The first node to join is admitted by a founder. So if every founder still has its note, there was never another member, and never a client. `init` goes on only if all those notes are among the new founders, which also shows that none still runs.
 
 A note counts only in the boot that wrote it. Its removal therefore needs no sync, and no client waits for a disk. Outside Linux there is no note.
-Like the record itself, the note assumes that a node is always given the same state directory.
+The data directory [says where its note is](w95-a-stale-note-of-no-use.md), so a run under another path or state directory removes it too.
 
 A trial cluster that has had a client is, to a node, a cluster with sales. That still takes `--replace`.
 

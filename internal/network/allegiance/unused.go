@@ -2,7 +2,9 @@ package allegiance
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
+	"path/filepath"
 
 	"github.com/brightgate/tutti/internal/protocol/meta"
 )
@@ -23,22 +25,42 @@ type unusedFile struct {
 
 func (r Record) unusedPath() string { return r.path + ".unused" }
 
+// pointerPath is a file in the data directory with the path of the record that has the note. So the note is
+// found by whichever process serves from that directory, under any path and with any state directory.
+func (r Record) pointerPath() string { return filepath.Join(r.owner, "unused") }
+
 // NoteUnused is for the first start of a founder.
 func (r Record) NoteUnused(u Unused) error {
-	boot, err := bootID()
-	if err != nil {
+	boot, errBoot := bootID()
+	path, errPath := filepath.Abs(r.path)
+	if err := errors.Join(errBoot, errPath); err != nil {
+		return err
+	}
+	if err := os.WriteFile(r.pointerPath(), []byte(path), 0o600); err != nil {
 		return err
 	}
 	text, _ := json.Marshal(unusedFile{u, boot})
 	return os.WriteFile(r.unusedPath(), text, 0o600)
 }
 
-// NoteUsed takes back what NoteUnused has noted, if anything.
+// NoteUsed takes back what NoteUnused has noted of this data directory, if anything.
 func (r Record) NoteUsed() error {
-	if _, err := os.Stat(r.unusedPath()); os.IsNotExist(err) {
+	errOwn := removeIfThere(r.unusedPath())
+	path, err := os.ReadFile(r.pointerPath())
+	if os.IsNotExist(err) {
+		return errOwn
+	} else if err == nil {
+		err = removeIfThere(Record{path: string(path)}.unusedPath())
+	}
+	return errors.Join(errOwn, err)
+}
+
+// removeIfThere looks first, since a read-only file system refuses to remove even what it lacks.
+func removeIfThere(path string) error {
+	if _, err := os.Stat(path); os.IsNotExist(err) {
 		return nil
 	}
-	return os.Remove(r.unusedPath())
+	return os.Remove(path)
 }
 
 // Unused returns what has been noted and still holds, or else zero.

@@ -23,7 +23,7 @@ type home struct {
 	// name is nil only if none was given, until the first node has told its own.
 	name atomic.Pointer[string]
 	// accept is Options.AcceptName, or its default. It may be nil.
-	accept func(name string) error
+	accept allegiance.Accept
 	// expect has a member's name looked up before it is needed, unless the program dials for itself.
 	expect func(addr string)
 
@@ -40,12 +40,14 @@ func newHome(ctx context.Context, o Options) (*home, error) {
 	if err != nil {
 		return nil, fmt.Errorf("tutti: %w", err)
 	}
-	h := &home{given: given, accept: o.AcceptName, members: map[string]bool{}, expect: func(string) {}}
+	h := &home{given: given, members: map[string]bool{}, expect: func(string) {}}
 	if o.Dial == nil {
 		h.expect = hosts.Known.Expect
-		if h.accept == nil {
-			h.accept = allegiance.OfCaller(given)
-		}
+	}
+	if o.AcceptName != nil {
+		h.accept = func(name string, _ func() bool) error { return o.AcceptName(name) }
+	} else if o.Dial == nil {
+		h.accept = allegiance.OfCaller(given)
 	}
 	if given.Named() {
 		h.name.Store(new(given.Name.String()))
@@ -60,9 +62,9 @@ func (h *home) lastLoss() uint32 {
 }
 
 // pin takes the name to which a node has held a connection, and returns an error unless that is the client's.
-func (h *home) pin(name string) error {
+func (h *home) pin(name string, oldRelease func() bool) error {
 	if h.accept != nil && h.name.Load() == nil {
-		if err := h.accept(name); err != nil {
+		if err := h.accept(name, oldRelease); err != nil {
 			return err
 		}
 	}

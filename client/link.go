@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/direct"
@@ -121,7 +122,14 @@ func (l *link) greet(o *Options, h *home, n, via *node) error {
 	if l.clock, err = parseClock(replies[clockAt]); err != nil || p.bad {
 		return errMalformed
 	}
-	return h.pin(name)
+	return h.pin(name, l.runsOldRelease)
+}
+
+// runsOldRelease reports whether the node lacks a command that came with release 0.4. Without arguments, that does nothing.
+func (l *link) runsOldRelease() bool {
+	_, err := l.askAll([][]string{{"TUTTI.AGAIN"}})
+	refusal, answered := err.(ServerError)
+	return answered && strings.Contains(refusal.Error(), "unknown command")
 }
 
 // auth returns the commands that log in, which are none without a password.

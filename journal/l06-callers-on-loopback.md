@@ -24,7 +24,7 @@ Ports from 32768 up are not remembered. Kernels hand those to containers and tes
 **Tests.** `server.TestCommandsAndGoClientsOnLoopbackFollowNoClusterOfAnotherUsers` fails without the fix. `allegiance.TestACallerKeepsToTheClusterThatItsUserHasUsed` has the rule.
 
 **Cost.** A nameless command makes one more call. The first use of a cluster at a host syncs a small file. Whoever points one local port at several clusters in turn must give their names.
-So must whoever founds clusters with the binary of 0.3.0, again and again, and uses them with new commands or clients.
+A node of 0.3.0 cannot note whose it is, so [its cluster is always followed](r70-trial-clusters-of-the-last-release.md).
 
 ## What remains, and why no fix exists
 

@@ -31,7 +31,8 @@ const (
 // address names or, without a name, to the first that answers. It is not safe for concurrent use.
 type Client struct {
 	// AcceptName, unless it is nil, must accept the first cluster that answers at an address without a name.
-	AcceptName func(name string) error
+	// It is an allegiance.Accept.
+	AcceptName func(name string, oldRelease func() bool) error
 
 	caller rpc.Caller
 	given  address.Cluster

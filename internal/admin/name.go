@@ -71,7 +71,8 @@ func (c *Client) acceptCluster(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if err := c.AcceptName(is.Cluster); err != nil {
+	oldRelease := func() bool { return isUnknownPath(c.caller.Call(ctx, c.addrs[0].HTTP(), clockPath, nil, nil)) }
+	if err := c.AcceptName(is.Cluster, oldRelease); err != nil {
 		return rpc.Refuse("%v", err)
 	}
 	c.keepTo(is.Cluster)

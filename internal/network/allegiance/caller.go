@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -15,25 +16,30 @@ import (
 // Two clusters that have had the same one have nothing to do with each other.
 const firstTransientPort = 32768
 
+// An Accept judges the cluster whose name a node has told. It may ask whether that node is known to run a release before 0.4.
+type Accept func(name string, oldRelease func() bool) error
+
 // OfCaller stands in for the name that a command or a Go client may leave out on loopback. The function that it returns
 // accepts the cluster that this user last found at those hosts, or one of the user's own, and records it.
+// A release before 0.4 does not call Own, so any of its clusters may be the user's.
 // It is nil if nothing can be remembered of the hosts.
-func OfCaller(hosts address.Cluster) (accept func(name string) error) {
+func OfCaller(hosts address.Cluster) Accept {
 	records := callerRecords(hosts)
 	if hosts.Named() || len(records) == 0 {
 		return nil
 	}
-	return func(name string) error {
+	return func(name string, oldRelease func() bool) error {
 		found, err := meta.ParseName(name)
 		if err != nil {
 			return err
 		}
+		foreign := sync.OnceValue(func() bool { return !isOwn(found.Cluster) && !oldRelease() })
 		for _, record := range records {
 			used, err := record.Read()
-			if errors.Is(err, ErrDamaged) && !isOwn(found.Cluster) {
+			if errors.Is(err, ErrDamaged) && foreign() {
 				return fmt.Errorf("give the cluster's name in its address, since %w", err)
 			}
-			if used != 0 && used != found.Cluster && !isOwn(found.Cluster) {
+			if used != 0 && used != found.Cluster && foreign() {
 				return fmt.Errorf("cluster %s answers at %s, where you have used cluster %s, whose seats it could sell again. "+
 					"If the new cluster is the one that you mean, give the address %[1]s@%[2]s, or delete %[4]s", found, hosts, used, filepath.Dir(record.path))
 			}

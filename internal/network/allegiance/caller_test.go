@@ -19,7 +19,7 @@ func hostsOf(t *testing.T, text string) address.Cluster {
 
 func callerFollows(t *testing.T, id meta.ClusterID, hosts string) bool {
 	accept := OfCaller(hostsOf(t, hosts))
-	return accept == nil || accept(id.String()) == nil
+	return accept == nil || accept(id.String(), func() bool { return false }) == nil
 }
 
 func TestACallerKeepsToTheClusterThatItsUserHasUsed(t *testing.T) {
@@ -43,6 +43,19 @@ func TestACallerKeepsToTheClusterThatItsUserHasUsed(t *testing.T) {
 	}
 	if err := os.WriteFile(callerRecords(hostsOf(t, ":7010"))[0].path, nil, 0o600); err != nil || callerFollows(t, 1, ":7010") {
 		t.Error("a damaged record passes for none:", err)
+	}
+}
+
+func TestACallerFollowsAClusterThatCannotSayWhoseItIs(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	if !callerFollows(t, 1, ":7000") {
+		t.Fatal("it refuses its first cluster")
+	}
+	if err := OfCaller(hostsOf(t, ":7000"))(meta.ClusterID(2).String(), func() bool { return true }); err != nil {
+		t.Fatal(err)
+	}
+	if !callerFollows(t, 2, ":7000") || callerFollows(t, 1, ":7000") {
+		t.Error("it does not keep to that cluster after an upgrade")
 	}
 }
 

@@ -22,4 +22,4 @@ Both ends often get their certificates together. The lower node takes a connecti
 On six real nodes, three changes of authority failed 4 and 13 requests before the fix. After it they failed none, and the slowest took 0.56 s, against 0.54 s with no change.
 
 **Cost.** Each renewal of a certificate costs a handshake for each open lane. An authority that is dropped within about two seconds of the last certificate's replacement still closes the lanes that have yet to move.
-Connections for operators' calls between nodes are not renewed. They end after ten idle seconds, or else with their authority.
+The HTTP connections of calls between nodes are not renewed. The last step still closed about one connection for each node, which failed no request.

@@ -167,6 +167,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W92](w92-resend-whose-home-was-lost.md) | a resend whose request key was lost was told that nothing had changed (partly open) |
 | [W93](w93-claim-before-its-pools-version.md) | a subscriber got a claim before its pool's new version |
 | [W94](w94-claim-taken-and-deleted.md) | a basket that took a claim and deleted it guarded nothing |
+| [W95](w95-a-stale-note-of-no-use.md) | a stale note let init found a cluster over sales (partly open) |
 | [L29, L35](s07-l29-l35-left-open.md) | why a root of two stops, and why an ensemble of three no longer does |
 | [S7](s07-the-first-election.md) | a new cluster waited for a founder that got no data |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
@@ -193,6 +194,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S50](s50-imports-take-gigabytes.md) | an admin's imports took gigabytes |
 | [S51](s51-phpredis-and-unknown-nodes.md) | phpredis crashes on a redirect to an unknown node (open) |
 | [S47 and S48](fence-held-by-stuck-writes.md) | writes that could not be sent held up healthy slots |
+| [R71](forwarding-regressions.md) | requests that a redirect had served, and forwarding did not (partly open) |
 | [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
 | [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |
 | [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (open only beside 0.3.0) |
@@ -214,6 +216,8 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S79](s79-new-leader-holds-dates.md) | a new leader held dates back for a stuck mark |
 | [S80, A21](s80-bulk-loads-at-a-gateway.md) | a gateway took in more writes than it could finish (A21 is partly open) |
 | [S81](s81-abandoned-waits.md) | a wait whose caller had gone read its key without a pause |
+| [S82](s82-one-doomed-basket.md) | one basket that wanted a dead ensemble failed its connection's others |
+| [S83](s83-hung-up-baskets.md) | a hung-up caller's baskets held up their seats |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
 | [R30](r30-no-page-for-a-dead-cell.md) | nothing paged when a whole cell was dead |
@@ -249,6 +253,8 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [R65](r65-a-new-root-and-the-upgrade.md) | a recovery said that it finalized the upgrade, and did not |
 | [R66](r66-an-interrupted-dev.md) | `tutti dev` gave no way on after an interrupted first start |
 | [R68](r68-probation-after-an-early-return.md) | one lasting fault doubled a probation again and again |
+| [R69](r69-changing-the-authority-across-sites.md) | dropping an authority closed every lane at once |
+| [R70](r70-trial-clusters-of-the-last-release.md) | commands refused their user's second trial cluster of 0.3.0 |
 | [L6](l06-callers-on-loopback.md) | commands and Go clients on loopback followed any cluster |
 | [L6](l06-callers-without-a-name.md) | a caller that gives no name follows whichever cluster answers (open) |
 | [L3](l3-guard-on-a-pool.md) | a guard on a pool passed after a take |

@@ -36,7 +36,7 @@ func TestTheRootsFirstElectionDoesWithoutAFounderThatGetsNoData(t *testing.T) {
 func TestAClaimMakesAFounderOnlyOfTheProcessThatItNames(t *testing.T) {
 	t.Parallel()
 	for run, want := range map[uint64]meta.ClusterID{0: 0, 6: 0, 7: 1} {
-		s := &server{ctx: t.Context(), runID: 7, dir: &dataDir{path: t.TempDir(), disk: vfs.Default}}
+		s := &server{ctx: t.Context(), runID: 7, dir: &dataDir{path: t.TempDir(), disk: vfs.Default, syncDraft: (*os.File).Sync}}
 		_, err := s.acceptClaim(t.Context(), claimRequest{Claim: claim{Cluster: 1}, Run: run})
 		if err != nil || s.claimedFor != want {
 			t.Errorf("a claim for process %d makes process 7 a founder of cluster %d: %v", run, s.claimedFor, err)

@@ -69,7 +69,6 @@ func TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn(t *testing.T) {
 	knownbug.Expect(t, "S3", failure)
 }
 
-
 // About three trials in a hundred are late.
 func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {
 	t.Parallel()

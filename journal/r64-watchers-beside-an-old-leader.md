@@ -12,7 +12,7 @@ ioredis needs no such read, since it recovers from the close alone. It made 49 o
 
 ## What is left
 
-go-redis and redis-py only reconnect. So if they do nothing but watch, they are still refused until they reload their maps. `resp.TestKnownR64GoRedisIsRefusedBesideAnOldLeaderIfItOnlyWatches` shows it.
+go-redis and redis-py only reconnect, and an independent test found the same of valkey-glide. So if they do nothing but watch, they are still refused until they reload their maps. `resp.TestKnownR64GoRedisIsRefusedBesideAnOldLeaderIfItOnlyWatches` shows it.
 
 | Option | Why not |
 |---|---|

@@ -19,7 +19,7 @@ A node that has redirected a command, and leads again, must in the end serve tha
 - Clients would stay on the smaller side of a partition, since a node that is cut off can forward nothing.
 - Nothing can be [forwarded to a leader of 0.3.0](r64-watchers-beside-an-old-leader.md).
 - [Scans could not be made right](w90-leaders-that-maps-lack.md).
-- Libraries also reload their maps by timers and after errors, and then put one key's commands on two connections. So W18 would remain.
+- Libraries also reload their maps by timers and after errors, and then put one key's commands on two connections. So W18 would remain. An independent test saw valkey-glide split a batch of two commands after a node had stopped, before any redirect, in 6 to 8 cases of 100, as with 0.3.0.
 
 We also thought of letting each refusal renew the lesson, so that a slow pipeline is refused to its end. But a client that shares one connection among many callers sends the same bytes, and would lose a busy slot for good.
 A limit on that is only a longer timer, and a longer outage. It was not built.

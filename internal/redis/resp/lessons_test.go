@@ -186,17 +186,36 @@ func TestKnownW90ABusyClientWithAnOldMapDoesNotCountAKeyThatItHasJustWritten(t *
 	knownbug.Expect(t, "W90", wrong)
 }
 
-func TestATransactionThatIsTooLargeToForwardIsRedirected(t *testing.T) {
-	f := start(t, Config{})
-	f.node.giveAway(3)
-	c, last := f.dial(), ""
+// queueTooMuch opens a transaction that does not fit in one request, and returns the last reply.
+func (c *testClient) queueTooMuch() (last string) {
 	c.script("MULTI => OK")
 	for range 10 {
 		c.Write(encode("SET", "a", strings.Repeat("x", 1<<20)))
 		last = c.reply()
 	}
-	if !strings.HasPrefix(last, "MOVED") {
+	return last
+}
+
+func TestATransactionThatIsTooLargeToForwardIsRedirected(t *testing.T) {
+	f := start(t, Config{})
+	f.node.giveAway(3)
+	c := f.dial()
+	if last := c.queueTooMuch(); !strings.HasPrefix(last, "MOVED") {
 		t.Errorf("the last command gets %q", last)
 	}
 	c.script("EXEC => EXECABORT...")
+}
+
+func TestKnownR71ALargeWatchedTransactionFailsAtANodeThatDoesNotLead(t *testing.T) {
+	f := start(t, Config{})
+	f.node.giveAway(3)
+	c := f.dial().watcher()
+	c.script("WATCH a => OK")
+	c.queueTooMuch()
+	c.send("EXEC")
+	var refused error
+	if reply := c.reply(); strings.Contains(reply, "too large") {
+		refused = errors.New(reply)
+	}
+	knownbug.Expect(t, "R71", refused)
 }

@@ -32,6 +32,7 @@ func contract(c *Cluster) {
 		c.cli(patience, "status", "--healthy", "--wait", "30s")
 	}
 	kill(append(c.nodes, c.gates...)...)
+	useNoCredentials() // It has its own.
 	secured(filepath.Join(c.dir, "secured"))
 }
 

@@ -32,3 +32,5 @@ In the same sale, on three cores, plain writes came after a median of 0.07 s and
 An independent test found that a subscriber kept 16 of 1,032 ended pools for good, when their releases were joined with a request that had not been placed. The correction of a pool took all the joined entries for those of the last write, and so removed a delete that it had put in earlier. Each write is now corrected before the earlier ones are put in front of it (`watch.TestAPoolThatEndsAmongJoinedWritesIsDeleted`).
 
 The same test found that a second subscriber's snapshot could have a pool whose delete the first had been sent. An undecided take kept it in the table, and no later message spoke of it. A snapshot now starts from such pools as they have been sent (`sim.TestASecondWatchersSnapshotLacksAPoolThatTheFirstHasSeenEnd`).
+
+The simulator later found the same for a pool that began to hang in a write which was still withheld when the snapshot was taken. It took 2,500 runs of the random script. Each withheld write now also tells waiting snapshots which pools subscribers lack (`sim.TestASecondWatchersSnapshotLacksAPoolThatTheFirstIsNeverSent`).

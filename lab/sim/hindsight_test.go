@@ -85,6 +85,25 @@ func TestASecondWatchersSnapshotLacksAPoolThatTheFirstHasSeenEnd(t *testing.T) {
 	})
 }
 
+// An earlier request holds everything up. The pool's first claim ends under its mark, and a second take keeps it in the table.
+func TestASecondWatchersSnapshotLacksAPoolThatTheFirstIsNeverSent(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		s.watchPools().history()
+		s.coordinate("MSET {b}x x a x", upToTheDecision)
+		_, finish := s.coordinateWith(counted, "CAS.DO d TAKE {b}p {b}p0 1 OF 6 PX 10", stepsToPrepare)
+		s.coordinate("CAS.DO {d}2 TAKE {b}p {b}p1 1 OF 6", upToTheDecision)
+		s.exchange("SET c x PX 10")
+		s.pass(15 * ms)
+		s.exchange("GET c")
+		finish(9 * stepsInAll)
+		second := s.watchPools()
+		second.history()
+		s.require(s.within(time.Minute, s.unmarked), "the marks stay")
+		s.require(second.history() == "[]", "the second watcher has had %s", second.history())
+	})
+}
+
 // watchPools checks that each copy has the pools p and q just if it has any of their claims, that each take
 // comes with its pool's version, and that each item is news.
 func (s *story) watchPools() *rowWatcher {

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -53,6 +54,8 @@ type heldWrite struct {
 	// ended has the marked keys that end here. Several requests may guard each.
 	ended map[string]bool
 	pools map[string]*poolNews
+	// asSent is hanging.asSent for the pools of this write and the earlier ones. Only snapshots need it.
+	asSent []byte
 }
 
 // heldWriteBytes is about what one takes, apart from its entries.
@@ -214,6 +217,7 @@ func (b *backlog) next() *heldWrite {
 			b.bytes -= len(w.entries)
 			b.pools.correct(w)
 			b.taken.correct(w, b.pools)
+			w.asSent = append(w.asSent, b.pools.asSent(maps.Keys(w.pools))...)
 			b.bytes += len(w.entries)
 		}
 		if w.earlier != nil {
@@ -224,7 +228,7 @@ func (b *backlog) next() *heldWrite {
 		}
 		if w.until > w.seq {
 			later := b.writes[0]
-			later.first, later.madeAt = w.first, w.madeAt
+			later.first, later.madeAt, later.asSent = w.first, w.madeAt, w.asSent
 			later.earlier, later.until = w.entries, max(w.until, later.until)
 			continue
 		}

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -36,9 +37,9 @@ func (w *heldWrite) newsOf(pool string) *poolNews {
 	return w.pools[pool]
 }
 
-// asSent returns the pools that hang, as subscribers have them. The table may show them otherwise.
-func (h hanging) asSent() (entries []byte) {
-	for _, key := range slices.Sorted(maps.Keys(h)) {
+// asSent returns those of some pools that hang, as subscribers have them. The table may show them otherwise.
+func (h hanging) asSent(keys iter.Seq[string]) (entries []byte) {
+	for _, key := range slices.Sorted(keys) {
 		switch p := h[key]; {
 		case p.turn == nil:
 		case p.sent == 0:

@@ -325,7 +325,7 @@ func (h *Hub) start(r *record) {
 			t.unfinished = append(t.unfinished, t.recent)
 		}
 		if t.backlog != nil {
-			t.recent.amend(t.backlog.pools.asSent())
+			t.recent.amend(t.backlog.pools.asSent(maps.Keys(t.backlog.pools)))
 		}
 	}
 	q.pin = &pin{most: r.pin.bytes + r.pin.most}

@@ -16,11 +16,10 @@ type takenPools map[string]*takenPool
 
 type takenPool struct {
 	takes int
-	// highest is the highest version that has been sent since they began. Absent is set if a delete has followed.
+	// highest is the highest version that has been sent since they began.
 	highest kv.Seq
-	absent  bool
-	// shownAt is the last write with which one of them is sent.
-	shownAt kv.Seq
+	// shownAt is the last write with which one of them is sent. EndsAt, unless zero, is the one to which a delete has been put off.
+	shownAt, endsAt kv.Seq
 }
 
 // takeNews is what one write adds to that. Shown, unless nil, is the pool as a take that belongs there leaves it.
@@ -50,6 +49,9 @@ func (ts takenPools) correct(w *heldWrite, h hanging) {
 		}
 		if p := ts[key]; p != nil {
 			p.takes, p.shownAt = p.takes+news.takes, max(p.shownAt, news.shownAt)
+			if p.endsAt == w.seq {
+				w.entries = append(kv.Entry{Key: []byte(key)}.Append(nil), w.entries...)
+			}
 		}
 		if hasEnded := h[key].turn != nil && h[key].sent == 0; news.shown != nil && !hasEnded {
 			w.entries = news.shown.Append(without(w.entries, key))
@@ -80,12 +82,16 @@ func (ts takenPools) correct(w *heldWrite, h hanging) {
 
 // isNews keeps the version of the pool's next entry from falling, and reports whether subscribers lack that entry.
 func (p *takenPool) isNews(e *kv.Entry, w *heldWrite) bool {
-	isNews := e.Deletes() || p.absent || e.Version > p.highest
-	if p.absent = e.Deletes(); p.absent {
-		w.until = max(w.until, p.shownAt) // A delete has its message's version, which would be above that take's.
-	} else {
+	switch p.endsAt = 0; {
+	case !e.Deletes():
+		isNews := e.Version > p.highest
 		p.highest = max(p.highest, e.Version)
 		e.Version = p.highest
+		return isNews
+	case p.shownAt > w.seq:
+		// A delete has its message's version, which would be above that take's.
+		p.endsAt, w.until = p.shownAt, max(w.until, p.shownAt)
+		return false
 	}
-	return isNews
+	return true
 }

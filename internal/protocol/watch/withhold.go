@@ -66,6 +66,7 @@ func (h *Hub) endStuckWatches(f *Feed, now mono.Time) {
 // finishSnapshots adds a message to the snapshots that wait. Each is sent once it has reached the write at which it was taken.
 func (t *topic) finishSnapshots(w *heldWrite) {
 	t.unfinished = slices.DeleteFunc(t.unfinished, func(s *snapshot) bool {
+		s.amend(w.asSent)
 		if s.amend(w.entries); w.seq < s.seq {
 			return false
 		}

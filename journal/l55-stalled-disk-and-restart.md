@@ -28,7 +28,7 @@ Six of 33,000 fresh seeds of `TestSeeds` had failed with "late expiry". The fix 
 
 One was another bug (seed 199822099). A heartbeat carries its node's mileage, so that followers can [make up for writes that had queued](elapsed-clock.md#writes-that-queue). But that was the mileage of the Core's last tick. A leader's Core stuck, its heartbeats kept its lease, and its last write arrived 1.7 s late, so all of that was lost. The Heart now reads the odometer itself. `TestALeaderThatHasStuckMakesAHoldNoLater` shows it.
 
-In the other two (199791509 and 199811518) a node saved nothing for seconds, because its disk or its Core was stuck, and then its machine rebooted. That cannot be fixed, so the check was wrong to forbid it. It had allowed a second whenever the new leader had restarted. It now allows that second, and the time for which the disk was behind, but only for a node that could not use its waypoint, and that leads or had the newest data. A plain restart gets nothing.
+In the other two (199791509 and 199811518) a node saved nothing for seconds, because its disk or its Core was stuck, and then its machine rebooted. That cannot be fixed, so the check was wrong to forbid it. It had allowed a second whenever the new leader had restarted. It now allows that second, and the time for which the disk was behind, but only for a node that could not use its waypoint, and that leads or had data which the new leader lacked. A plain restart gets nothing.
 
 ## What no design can fix
 

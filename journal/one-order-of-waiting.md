@@ -52,6 +52,6 @@ An independent test then found [S63](s63-reads-of-guarded-absent-keys.md) and [S
 
 ## Checks
 
-The simulator demands that marks go within about a second. Five of 100,000 fresh seeds broke that. In those that were traced, clients' links were slow or losing steps, and the coordinator was alive. In seed 199815914 it renewed its marks and committed. In 199797955, 199809508 and 300031542 it sent one renewal again for up to a second, since no answer came. The promise is for a coordinator that fails. So on such links the second now starts again whenever a renewal reaches a node. On sound links the check is as it was.
+The simulator demands that marks go within about a second. Five of 100,000 fresh seeds broke that. In those that were traced, clients' links were slow or losing steps, and the coordinator was alive. In seed 199815914 it renewed its marks and committed. In 199797955, 199809508 and 300031542 it sent one renewal again for up to a second, since no answer came. The promise is for a coordinator that fails. So once a request has met such a link, the second starts again whenever its renewal reaches a node, until a second after its deadline. For any other request the check is as it was.
 
 Every seed with a market ends in a *crush* (`lab/sim/crush.go`). Rivals never let up, and one more request must be answered before each has got through twelve times. That bound has no time in it. The planted bugs are in `lab/mutants/bugs_queue.go`.

@@ -49,6 +49,8 @@ type commandOp struct {
 	// place and heldUp are as in a call of the Go client.
 	place  uint32
 	heldUp time.Duration
+	// of is nil unless it is a step.
+	of *coordination
 }
 
 func callOf(args command.Args) command.Call {
@@ -106,7 +108,7 @@ func (c *caller) callAgain(op *commandOp, pause, deadline time.Duration, done fu
 	c.underWay++
 	w.after(pause, func() {
 		c.send(op, deadline, func(outcome kv.Outcome) {
-			next := &commandOp{call: op.call, place: op.place, heldUp: op.heldUp}
+			next := &commandOp{call: op.call, place: op.place, heldUp: op.heldUp, of: op.of}
 			switch c.underWay--; {
 			case outcome == kv.Done:
 				done(op.result())
@@ -137,6 +139,9 @@ func (c *caller) send(op *commandOp, deadline time.Duration, done func(kv.Outcom
 	if w.stormy && w.chance(0.05) {
 		window, link = w.upTo(w.roundTrips(1)), pick(w.rand, soundLink, repliesLost, slowLink)
 	}
+	if op.of != nil && n.clientLink != soundLink {
+		op.of.hampered = true
+	}
 	window = min(window, deadline-w.now)
 	over := false
 	end := func(delay time.Duration, outcome kv.Outcome) {
@@ -159,7 +164,10 @@ func (c *caller) send(op *commandOp, deadline time.Duration, done func(kv.Outcom
 	req := &kv.Request{Op: op, Slot: slot.Of(op.call.Args[1]), Pass: pass, StartBy: sent.Add(window), Incarnation: n.bootID, Finish: answer}
 	if lag, lost := w.carry(link, requestsLost); !lost {
 		n.later(lag+w.upTo(w.latency), func() {
-			w.market.noteArrival(op.call.Args)
+			// The last renewal before the deadline may be sent again for a second.
+			if op.of != nil && op.of.hampered && w.now < op.of.deadline+time.Second {
+				w.market.noteRenewal(op.call.Args)
+			}
 			w.tx.MayPass, w.tx.Arrived, w.tx.Pass = w.chance(0.5), sent, pass
 			if n.core.Read(id, &w.tx, op) {
 				answer(kv.Done, 0)
@@ -180,6 +188,8 @@ type coordination struct {
 	done    func(any, error)
 	dead    bool
 	thawsAt time.Duration
+	// hampered is set once a step has met a faulty link. Only then may it need its marks for longer than settlesWithin.
+	hampered bool
 }
 
 func (c *caller) coordinate(args command.Args, timeout time.Duration, done func(any, error)) {
@@ -257,7 +267,7 @@ func (co *coordination) take(step basket.Step, pause time.Duration) {
 	if step.Tidies {
 		deadline = w.now + pause + time.Second + w.roundTrips(1)
 	}
-	co.call(step.Args, pause, deadline, func(answer any, err error) {
+	co.callAgain(&commandOp{call: callOf(step.Args), of: co}, pause, deadline, func(answer any, err error) {
 		body, isString := answer.(string)
 		reply := basket.Reply{Body: []byte(body)}
 		switch err {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/lab/history"
 )
 
@@ -30,6 +31,8 @@ type blank struct {
 	node   *node
 	mark   ensemble.Mark
 	length time.Duration
+	// holders has the other processes that had that mark too, and so need not go by its clock.
+	holders []quorum.Boot
 }
 
 // saving is how well a node's disk has kept up with it.
@@ -57,7 +60,13 @@ func (s *saving) noteBoot(n *node) {
 	for _, l := range w.ledgers {
 		if p := n.peer(l.id); p != nil && (s.oscillator != n.clock.name() || w.anyTime || w.misleads || w.upgrading) {
 			// An idle node saves its odometer only once a second.
-			l.blanks = append(l.blanks, blank{n, p.Mark, time.Second + s.ranAt - s.caughtUpAt})
+			b := blank{node: n, mark: p.Mark, length: time.Second + s.ranAt - s.caughtUpAt}
+			for _, o := range w.nodes {
+				if other := o.peer(l.id); other != nil && !other.Mark.Less(p.Mark) {
+					b.holders = append(b.holders, o.bootID)
+				}
+			}
+			l.blanks = append(l.blanks, b)
 		}
 	}
 	*s = saving{w.now, w.now, w.now, n.clock.name()}
@@ -70,7 +79,7 @@ func (w *world) checkLoss(leader *node, l *ledger, lost time.Duration) {
 	}
 	var unknowable time.Duration
 	for _, b := range l.blanks {
-		if b.node == leader || !b.mark.Less(l.servedMark) {
+		if b.node == leader || !b.mark.Less(l.servedMark) && !slices.Contains(b.holders, leader.bootID) {
 			unknowable = max(unknowable, b.length)
 		}
 	}

@@ -209,10 +209,9 @@ func (m *market) demandSettling(allowed time.Duration) {
 	m.markedSince = marked
 }
 
-// noteArrival starts a part's time afresh when its renewal reaches a node, if clients' links are faulty. A live
-// coordinator can then take several leases for a step. On sound links, roundTrips covers all that it may take.
-func (m *market) noteArrival(args [][]byte) {
-	if m == nil || string(args[0]) != basket.CheckCommand || !slices.ContainsFunc(m.w.nodes, func(n *node) bool { return n.clientLink != soundLink }) {
+// noteRenewal starts the time of a renewal's part afresh.
+func (m *market) noteRenewal(args [][]byte) {
+	if m == nil || string(args[0]) != basket.CheckCommand {
 		return
 	}
 	r := codec.NewReader(args[2])

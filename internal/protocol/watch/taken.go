@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -63,18 +64,18 @@ func (ts takenPools) correct(w *heldWrite, h hanging) {
 	var kept []byte
 	for r := codec.NewReader(w.entries); r.More(); {
 		e := kv.ReadEntry(&r)
-		p := ts[string(e.Key)]
-		if p == nil || p.isNews(&e, w) {
+		if p := ts[string(e.Key)]; p == nil || p.isNews(&e, w) {
 			kept = e.Append(kept)
-		}
-		if hung := h[string(e.Key)]; p != nil && hung.turn != nil {
-			hung.sent = e.Version
-			h[string(e.Key)] = hung
 		}
 	}
 	w.entries = kept
 	for key := range w.pools {
-		if p := ts[key]; p != nil && p.takes == 0 {
+		p, hung := ts[key], h[key]
+		if p != nil && hung.sent != 0 {
+			hung.sent = cmp.Or(p.highest, hung.sent)
+			h[key] = hung
+		}
+		if p != nil && p.takes == 0 {
 			delete(ts, key)
 		}
 	}

@@ -104,6 +104,21 @@ func TestASecondWatchersSnapshotLacksAPoolThatTheFirstIsNeverSent(t *testing.T) 
 	})
 }
 
+func TestTwoWatchersThatComeWhileAPoolHangsGetItsVersion(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		s.exchange("POOL.TAKE {b}p {b}p0 1 OF 6 PX 600000")
+		_, finish := s.coordinate("CAS.DO d PERSIST {b}p0", upToTheDecision)
+		watchers := []*rowWatcher{s.watchPools()}
+		s.exchange("SET {b}x x")
+		watchers = append(watchers, s.watchPools())
+		finish(stepsInAll)
+		for _, w := range watchers {
+			s.require(w.history() == "[p p0 x]", "a watcher has had %s", w.history())
+		}
+	})
+}
+
 // watchPools checks that each copy has the pools p and q just if it has any of their claims, that each take
 // comes with its pool's version, and that each item is news.
 func (s *story) watchPools() *rowWatcher {

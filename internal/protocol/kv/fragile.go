@@ -84,7 +84,7 @@ func (ds *Doubts) reviewPools(events []DoubtEvent, keys *Table) []DoubtEvent {
 		}
 		if hangs != known.turn.Hangs || hangs && shown.Version != known.turn.Shown.Version {
 			if shown.Key, shown.Value = []byte(key), slices.Clone(shown.Value); hangs {
-				shown.Value = strconv.AppendInt(nil, p.capacity, 10)
+				shown.Value, shown.Kind = strconv.AppendInt(nil, p.capacity, 10), Plain
 			}
 			known.turn = &PoolTurn{shown, hangs}
 			events = append(events, known.event())

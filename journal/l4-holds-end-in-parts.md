@@ -24,4 +24,16 @@ The second option was later built, in the commit "kv: try hiding a key for a win
 
 So it hides a late prepare, but not an outage, and it makes a busy row unreadable. It was taken out again.
 
-One way is untried. Each key could name its hold's other slots, and after an outage be unreadable until one of those had been asked. That needs a new stored form, and still needs the window.
+## No mechanism exists
+
+Three promises are enough to force it.
+
+1. A hold never ends early, whatever the system clocks do.
+2. An ensemble that has had no fault ends its holds on time.
+3. An ensemble with a working majority answers for its unmarked keys, whatever has become of the others.
+
+Let a hold of a minute have seat *a* in ensemble A, and *b* in B. It has been answered and settled. B's machines then lose power, and come back cut off from all other nodes. In one run that takes a second, and their system clocks come up an hour ahead. In the other it takes an hour. B's nodes cannot tell these apart. In the first run they must say that *b* is held, by 1 and 3, so they do in the second too. But there *a* has long been free, by 2 and 3. A client that reads *a*, and then tells another to read *b*, has found the hold in parts.
+
+A single `MGET` could notice, if each key named its hold, and could then end *b* or fail. But the two plain reads would still show a state that no `MGET` admits, so this only hides the split from one command. The last idea, that B should refuse *b* after an outage until it has asked A, gives up 3: one dead ensemble would freeze seats in sound ones. Neither was built.
+
+The gap is narrower than it was, since [a restart of processes no longer stops a clock](l55-stalled-disk-and-restart.md). What remains is the time between the prepares, reboots, and a little at each change of leader.

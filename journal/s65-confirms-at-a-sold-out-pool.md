@@ -7,3 +7,25 @@ A take that found the last units undecided shunned every mark in its pool, and a
 The first in so long a queue is always nearly out of time. It then left its marks for the cluster to settle, and a read of the pool waited for that. So a request now stops waiting while an eighth of its time is left.
 
 **Still open, as in 0.3.0.** Nobody is refused because of a take that may be undone. If units come back more often than a take can be decided, the pool is never surely empty, so the takers that get none run out of time instead of being told "too few". `TestKnownS65TakesOfAPoolThatIsNeverSurelyEmptyRunOutOfTime` shows that.
+
+## An attempt at the takes
+
+A second test found such timeouts about three times as common as in 0.3.0. In its load, 40 fans take one to four units from a pool of 20, confirm or abandon them, and release them, while one client polls `POOL.GET`. Syncs take 40 ms.
+
+The guess was that [a refusal](w48-late-refusal.md) now needs the pool to be surely empty twice, a commit apart. So a taker reserved its request's key before it waited, which makes one such moment enough. If its turn came instead, it prepared under that reservation.
+
+| Takes that ran out of time | Simulator | Real nodes, two runs |
+|---|--:|--:|
+| 0.3.0 | | 7%, 7% |
+| The queue as it is | 30% | 47%, 38% |
+| Reserving first | 19% | 17%, 31% |
+| That, and the first in the queue ask every few milliseconds | 16% | |
+| That, and everybody asks every 8 ms | 12% | |
+| Reserving first, and small takes pass larger ones that cannot be served | 17% | |
+| Reserving first, and takers do not give way to `POOL.GET` | 20% | |
+
+Without the polling client, 0.3.0 had 22% and 25%, the queue 36% and 39%, and reserving first 24% and 28%. With equal amounts as well, they had about 28%, 23% and 17%. So much of the difference is the price of turns, which keep large takes, scripts and exact reads from starving.
+
+It was not kept. It closes only about half of the gap, and each waiting taker would keep a mark at its home for over a second, for which `DBSIZE` waits there.
+
+No rule of waiting can remove the rest. A unit is free from its return until its take's decision. If units return more often than that, there is no instant at which "too few" is true. Counting a take from its prepare would give such instants, but a backup could then contradict the refusal. A whole fix must decide the request in the pool's own slot. A caller gets that today by giving the request's key the pool's tag, if it has no keys elsewhere.

@@ -48,3 +48,15 @@ func TestAFounderWhoseDiskGoesBackToInitDoesNotFoundTheRootAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAFounderThatWasLeftOutGetsItsPeersOnceAllAreFounded(t *testing.T) {
+	t.Parallel()
+	tell(t, fleetOf(5, 5, 4), func(s *story) {
+		cut := s.drop(all(data, to(s.nodes[2])))
+		s.require(s.within(time.Minute, s.allFounded) && len(s.view().Old) == 4, "the story needs a founder that is left out")
+		s.mend(cut)
+		s.require(s.within(10*time.Second, func() bool { return len(s.view().Old) == 5 }), "the ensemble is still short of a peer")
+		s.sitOutProbations()
+		s.recoverAndAudit()
+	})
+}

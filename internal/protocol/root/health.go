@@ -59,6 +59,8 @@ type health struct {
 	// stalled has the ensembles whose moves the next plan must call off for that reason.
 	shunned map[quorum.NodeID]mono.Time
 	stalled map[quorum.EnsembleID]bool
+	// leftOut has those that are shunned as founders, which ends when nothing is being founded any more.
+	leftOut quorum.List
 	// blameFrom is when a founding view that is held up can no longer be put down to a founder's having been down.
 	blameFrom mono.Time
 }
@@ -78,15 +80,10 @@ func (h *health) verdict(id quorum.NodeID) verdict { return h.watches[id].verdic
 func (h *health) resume(now mono.Time, s *meta.State) {
 	h.resumed = true
 	h.blameFrom = now.Add(leases(s, replanAfter)) // A founder may only just have returned.
-	shun := leases(s, shunFor)
-	for e := range s.Ensembles() {
-		if e.View.Founding() {
-			shun = leases(s, shunFounderFor)
-		}
-	}
+	founding := anyFounding(s)
 	for _, n := range s.Nodes() {
 		if n.Shunned {
-			h.shunned[n.ID] = now.Add(shun)
+			h.shun(now, s, n.ID, founding)
 		}
 		if n.Down {
 			h.suspect(now, n.ID)
@@ -143,19 +140,39 @@ func (r *Root) recordLost(d *draft) {
 // A founding view adds all its members, so there it is only the founder that has been reported.
 func (r *Root) shunAdded(s *meta.State, e *meta.Ensemble, founder quorum.NodeID) {
 	for _, id := range e.View.New.Without(e.View.Old...) {
-		until := r.now.Add(leases(s, shunFor))
-		if e.View.Founding() {
-			until = r.now.Add(leases(s, shunFounderFor))
-		}
 		if !e.View.Founding() || id == founder {
-			r.health.shunned[id] = max(r.health.shunned[id], until)
+			r.health.shun(r.now, s, id, e.View.Founding())
 		}
 	}
 	r.health.stalled[e.ID], r.mustPlan = true, true
 }
 
+func (h *health) shun(now mono.Time, s *meta.State, id quorum.NodeID, asFounder bool) {
+	until := now.Add(leases(s, shunFor))
+	if asFounder {
+		until, h.leftOut = now.Add(leases(s, shunFounderFor)), append(h.leftOut.Without(id), id)
+	}
+	h.shunned[id] = max(h.shunned[id], until)
+}
+
+func anyFounding(s *meta.State) bool {
+	for e := range s.Ensembles() {
+		if e.View.Founding() {
+			return true
+		}
+	}
+	return false
+}
+
 // endShunning lets plans try nodes again, since there may be no other place for a peer that must move.
-func (r *Root) endShunning() {
+func (r *Root) endShunning(s *meta.State) {
+	if h := &r.health; len(h.leftOut) > 0 && !anyFounding(s) {
+		// They may only have been busy, and as learners they hold nothing up.
+		for _, id := range h.leftOut {
+			delete(h.shunned, id)
+		}
+		h.leftOut, r.mustPlan = nil, true
+	}
 	for id, until := range r.health.shunned {
 		if r.now < until {
 			r.due = min(r.due, until)

@@ -175,7 +175,7 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 // decideViews is the part of a decision that concerns the ensembles.
 func (r *Root) decideViews(d *draft, s *meta.State, hears func(quorum.NodeID) bool) {
 	learned := r.recordLeads(d)
-	r.endShunning()
+	r.endShunning(d.State)
 	if r.mustPlan || r.interrupted.lapsed(r.now) {
 		r.mustPlan, r.mustMove = false, true
 		r.plan(d)

@@ -218,6 +218,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S81](s81-abandoned-waits.md) | a wait whose caller had gone read its key without a pause |
 | [S82](s82-one-doomed-basket.md) | one basket that wanted a dead ensemble failed its connection's others |
 | [S83](s83-hung-up-baskets.md) | a hung-up caller's baskets held up their seats |
+| [S84](s84-founders-left-out-for-too-long.md) | init failed because a busy founder was left out for too long |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
 | [R30](r30-no-page-for-a-dead-cell.md) | nothing paged when a whole cell was dead |
@@ -294,6 +295,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [A20](a20-a-round-trip-that-grows.md) | a round trip that grows is taken for a queue (open) |
 | [T14](t14-unchecked-fixes.md) | four fixes had no test |
 | [T16](t16-a-freeze-outlasts-its-deadline.md) | a test of the box office failed on slower machines |
+| [T17](three-mistakes-of-the-simulator.md) | two seeds and a script that failed by the simulator's own fault |
 
 ## The bugs of 47501fc
 

@@ -31,7 +31,3 @@ If it runs the write, the first run goes wrong. If it redirects or refuses it, i
 A refusal for want of a majority binds the rest too, since it may be put to the client as a redirect. `resp.TestAllThatWasReadBeforeARedirectIsRedirectedAlike` fails without it.
 A tester found that such refusals still took turns with redirects within one pipeline. The turn is now taken once for all that has arrived.
 That leaves the case above, and commands can still part at the next node if the leader changes again. Binding all that is waiting in the socket as well was rejected on paper: a client that never pauses would never be served.
-
-## valkey-glide
-
-An independent test of cluster clients found that version 2.6.2 scatters a batch that is not atomic, once a node in its map has stopped. Two writes of one key went on two connections before any `MOVED`, and 6 to 8 of 100 pairs applied out of order. Release 0.3.0 had 7. No server can order them, since they look like two clients' writes. Atomic batches were never wrong.

@@ -56,11 +56,10 @@ func (w *world) patience() time.Duration {
 // settleExcusing is settle, except that some nodes may stay set aside.
 func (w *world) settleExcusing(mayBeAside func(*node) bool) {
 	patience, quiet := w.patience(), w.leases(2.5)
-	copied := copies{}
+	copied := copies{keys: map[learner]int{}, credit: map[quorum.EnsembleID]time.Duration{}}
 	for start := w.now; ; w.pass(w.lease / 2) {
-		if copied.advance(w) {
-			// With steps of one key on a slow network, a few copies in a row can take all the patience.
-			start = min(start+w.lease/2, w.now)
+		if copied.note(w, w.lease/2); w.now-start > patience {
+			patience += copied.extension(w, mayBeAside)
 		}
 		trouble := "the cluster never goes quiet"
 		if late := w.now-start > patience; late || w.now-w.busyAt >= quiet {
@@ -74,25 +73,47 @@ func (w *world) settleExcusing(mayBeAside func(*node) bool) {
 	}
 }
 
-// copies has the most keys that each learner has been seen to hold. A copy that goes round in circles adds nothing to it.
-type copies map[learner]int
+// copies follows the learners. With steps of one key on a slow network, a few copies in a row can take all the patience.
+type copies struct {
+	// keys has the most that each has been seen to hold. A copy that goes round in circles adds nothing to it.
+	keys map[learner]int
+	// credit is for how long that has risen in each ensemble, since the last extension.
+	credit map[quorum.EnsembleID]time.Duration
+}
 
 type learner struct {
 	ensemble quorum.EnsembleID
 	node     quorum.NodeID
 }
 
-// advance reports whether any learner holds more keys than ever.
-func (c copies) advance(w *world) (further bool) {
+func (c copies) note(w *world, passed time.Duration) {
 	for e := range w.latest.Ensembles() {
 		for _, id := range e.View.New.Without(e.View.Old...) {
-			if p, l := w.node(id).peer(e.ID), (learner{e.ID, id}); e.View.Learning && p != nil && p.Keys.Len() > c[l] {
-				c[l], further = p.Keys.Len(), true
+			if p, l := w.node(id).peer(e.ID), (learner{e.ID, id}); e.View.Learning && p != nil && p.Keys.Len() > c.keys[l] {
+				c.keys[l] = p.Keys.Len()
+				c.credit[e.ID] += passed
 			}
 		}
 	}
-	return further
 }
+
+// extension spends the credit, if nothing is wrong but pending views of the ensembles that have earned it.
+func (c copies) extension(w *world, mayBeAside func(*node) bool) (more time.Duration) {
+	defer clear(c.credit)
+	for _, l := range w.ledgers {
+		if trouble := w.unhealedEnsemble(l.id); trouble == viewPending && c.credit[l.id] > 0 {
+			more = max(more, c.credit[l.id])
+		} else if trouble != "" {
+			return 0
+		}
+	}
+	if w.unhealedNodes(mayBeAside) != "" {
+		return 0
+	}
+	return more
+}
+
+const viewPending = "has a view pending"
 
 // unhealed says what is still wrong with the cluster, if anything.
 func (w *world) unhealed(mayBeAside func(*node) bool) string {
@@ -101,6 +122,11 @@ func (w *world) unhealed(mayBeAside func(*node) bool) string {
 			return fmt.Sprintf("ensemble %d %s", l.id, trouble)
 		}
 	}
+	return w.unhealedNodes(mayBeAside)
+}
+
+// unhealedNodes is the part of unhealed that concerns nodes and requests.
+func (w *world) unhealedNodes(mayBeAside func(*node) bool) string {
 	for _, n := range w.nodes {
 		switch rec := w.latest.Node(n.id); {
 		case rec == nil || rec.State == meta.Removed || n.lost:
@@ -140,7 +166,7 @@ func (w *world) unhealedEnsemble(id quorum.EnsembleID) string {
 	case leader == nil:
 		return "is not served"
 	case rec.View.Changing() || len(rec.Target) > 0:
-		return "has a view pending"
+		return viewPending
 	case w.count(rec.View.Old, active) < len(rec.View.Old) && w.count(rec.View.Old, active) < len(w.nodesWhere(active)):
 		return "keeps a peer that should have been replaced"
 	case rec.Leader != leader.peer(id).Committed().Epoch:

@@ -32,3 +32,9 @@ Two of those were missed at first, and the checks were made stricter:
 ## TLS
 
 `-tls` used to pass over `contract`, `fromrelease` and `killedclient`, and nothing took TLS from `gateways` and `storms`. Now `-tls` and `-plain` reach everything but the box office, which has no TLS, and the checks that are about having or lacking credentials.
+
+Every scenario but `boxoffice` then ran with TLS and a fresh seed. No data was lost, and no answer was wrong. Two runs failed, both on cores that other runs were using too:
+
+- In `scale` (seed 518203, three cores), 265 calls failed during a roll (P62). The harness itself stood still for 122 s of 220. With four cores it stood still for 21 s, and none failed.
+- In `manyensembles` (seed 90211), `init` had not ended after 90 s (P63). **That is a weakness of the product, and this change does not mend it.** The founding outlasted `foundingPatience`, which is 34 s, so sound but busy founders were blamed and left out of about fifty lists.
+  They were still out 45 s later. By the code, they are shunned for 134 s, while `init` waits for only 120 s. Another run took 41 s, and passed.

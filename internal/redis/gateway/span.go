@@ -91,6 +91,7 @@ func (s *span) start() {
 }
 
 // watchForOutage calls off an undecided span that needs a slot which is down, once it keeps its caller's later commands from a sound one.
+// A shorter outage than one command's time may be a failover, which it must wait out.
 func (s *span) watchForOutage(cluster *client.Client) {
 	const every = 20 * time.Millisecond
 	c, ticket := s.caller, s.command.Ticket
@@ -102,7 +103,7 @@ func (s *span) watchForOutage(cluster *client.Client) {
 		if s.review == nil {
 			return
 		}
-		if ticket.Stage() != admission.Launched && slices.ContainsFunc(s.spared(), (*turn).IsAwaited) {
+		if ticket.Stage() != admission.Launched && slices.ContainsFunc(s.spared(answerWithin), (*turn).IsAwaited) {
 			cluster.CallOff(&s.call)
 		} else {
 			s.review.Reset(every)
@@ -110,13 +111,13 @@ func (s *span) watchForOutage(cluster *client.Client) {
 	})
 }
 
-// spared returns the turns in sound slots, if any of the others is down.
-func (s *span) spared() (sound []*turn) {
+// spared returns the turns in sound slots, if any of the others has been down for so long.
+func (s *span) spared(downFor time.Duration) (sound []*turn) {
 	cluster := s.account.client.Load()
 	if cluster == nil {
 		return nil
 	}
-	if isDown := cluster.Outage(patience); isDown != nil {
+	if isDown := cluster.Outage(downFor); isDown != nil {
 		for i := range s.turns {
 			if !isDown(s.turns[i].Slot) {
 				sound = append(sound, &s.turns[i])
@@ -171,7 +172,7 @@ func (s *span) ended() {
 
 func (s *span) fail(err *wire.Error) {
 	s.caller.gateway.fail(s.command, s.answered, err)
-	s.endTurns(s.answered, s.spared())
+	s.endTurns(s.answered, s.spared(patience))
 }
 
 // endTurns is given what spared returns. The outage is not held against the commands behind those.

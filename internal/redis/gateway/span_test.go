@@ -119,6 +119,16 @@ func TestARequestThatNeedsADeadSlotFailsNoLaterOneInSoundSlots(t *testing.T) {
 	}
 }
 
+func TestPipelinedRequestsAcrossSlotsWaitOutASlowFailover(t *testing.T) {
+	l := listenAnywhere(t)
+	c := call(t, gatewayTo(t, choosy{newTestNode(l), kv.Electing, func(r *kv.Request) bool { return r.Slot == slot.Of("b") }}, l))
+	began := time.Now()
+	c.send("MGET a b", "MGET a x")
+	if reply := c.reply(); time.Since(began) < answerWithin*3/4 {
+		t.Errorf("it gets %q after only %v", reply, time.Since(began))
+	}
+}
+
 func TestNoRequestAcrossSlotsIsStartedAfterItsCallerHasHungUp(t *testing.T) {
 	n, g, c := setUp(t)
 	ahead := g.takeInWrite("a")

@@ -30,6 +30,8 @@ One was another bug (seed 199822099). A heartbeat carries its node's mileage, so
 
 In the other two (199791509 and 199811518) a node saved nothing for seconds, because its disk or its Core was stuck, and then its machine rebooted. That cannot be fixed, so the check was wrong to forbid it. It had allowed a second whenever the new leader had restarted. It now allows that second, and the time for which the disk was behind, but only for a node that could not use its waypoint, and that leads or had data which the new leader lacked. A plain restart gets nothing.
 
+Seed 281265641 is open, and could be fixed. A follower restarted, and so forgot its leader's clock. It then took two writes that had queued for 3.5 s. The old leader fetched that state at its next election, and took the follower's reading with it. Its own clock had stamped those writes, and would have lost nothing.
+
 ## What no design can fix
 
 A hold must never end early, whatever the system clocks do. So if two runs look the same to every node, and the hold still has time left in one, it must stay in both.

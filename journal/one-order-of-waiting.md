@@ -54,4 +54,8 @@ An independent test then found [S63](s63-reads-of-guarded-absent-keys.md) and [S
 
 The simulator demands that marks go within about a second. Five of 100,000 fresh seeds broke that. In those that were traced, clients' links were slow or losing steps, and the coordinator was alive. In seed 199815914 it renewed its marks and committed. In 199797955, 199809508 and 300031542 it sent one renewal again for up to a second, since no answer came. The promise is for a coordinator that fails. So once a request has met such a link, the second starts again whenever its renewal reaches a node, until a second after its deadline. For any other request the check is as it was.
 
+Three more seeds (281195862, 281215833 and 281239793) found a bug. A part that has never been prepared has the number of a reservation. If its slot was in the home's ensemble, a renewal found that mark, and took it for a prepare that had begun. So a request whose next step was held up kept its own key marked. `TestARequestThatGetsNowhereDoesNotKeepItsReservation` shows it.
+
+Seed 281261653 still fails the check. With a lease of 1 s, a coordinator freezes for 0.94 s, wakes, and renews its marks once. The check counts from the first mark.
+
 Every seed with a market ends in a *crush* (`lab/sim/crush.go`). Rivals never let up, and one more request must be answered before each has got through twelve times. That bound has no time in it. The planted bugs are in `lab/mutants/bugs_queue.go`.

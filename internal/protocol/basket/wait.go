@@ -165,7 +165,8 @@ func (c *Coordinator) insists() bool { return c.awaitedSlots > 2 }
 // sendErrand sends a check that does nothing else.
 func (c *Coordinator) sendErrand(i int, errand Errand) {
 	p := &c.parts[i]
-	c.sendErrandTo(p.Place, c.request.Clauses[p.clauses[0]].Key, Step{errand: errand, awaits: !p.marked})
+	// A part that was never prepared has the reservation's number, whose mark is no sign of progress.
+	c.sendErrandTo(p.Place, c.request.Clauses[p.clauses[0]].Key, Step{errand: errand, awaits: !p.marked && p.Number != Reservation})
 }
 
 func (c *Coordinator) sendErrandTo(at Place, key []byte, s Step) {

@@ -251,6 +251,9 @@ func (c *Coordinator) pause() time.Duration {
 	for i := range c.parts {
 		switch p := &c.parts[i]; {
 		case !p.isHeldUp():
+		case p.Scarce && c.refusing.pending:
+			// Units come back at any time. While one is idle, nobody can be refused.
+			left = time.Duration(p.Ahead+4) * 3 * time.Millisecond
 		case p.hasPosition && !p.Stalled:
 			left = max(left, time.Duration(4*p.Ahead+1)*(p.SyncTime+c.now-c.askedAt))
 		default:

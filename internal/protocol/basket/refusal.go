@@ -7,10 +7,7 @@ import (
 
 // A refusal is found in one slot and saved in another, and must seem to be both at one instant. So the coordinator marks
 // the request's own key, which then cannot be read, checks the failed slot once more, and decides. Nobody else wants
-// that key, so a crowd of losers holds no winner up.
-//
-// A busy pool is surely empty only for moments, which are shorter than a reservation takes. So a request that is to wait
-// for a pool reserves its key first, and any one such moment is then enough. If its turn comes instead, it prepares.
+// that key, so a crowd of losers holds no winner up. An attempt that has such a reservation has no other part.
 
 // Reservation is the Number of the part that marks the request's key.
 const Reservation = 0
@@ -69,20 +66,8 @@ func (c *Coordinator) afterReserving(fate Fate, vote Vote) {
 	}
 }
 
-func isScarce(p part) bool { return p.tried && p.Scarce }
-
-// checkedAgain follows a check under a reservation that has found no refusal.
-func (c *Coordinator) checkedAgain() {
-	if c.refusing.pending = c.isHeldUp(); c.refusing.pending {
-		c.setBack()
-		c.checkAgain(c.pause())
-	} else {
-		c.prepare(0, len(c.parts), 0)
-	}
-}
-
 func (c *Coordinator) checkAgain(after time.Duration) {
-	if c.now >= c.timeout || after > 0 && !c.mayWait(after) {
+	if c.now+after >= c.timeout {
 		c.giveUp()
 		return
 	}

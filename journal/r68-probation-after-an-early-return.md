@@ -9,6 +9,6 @@ But the doubling is there because a probation has proved too short, and none had
 
 **The fix.** A relapse after such an early return leaves the probation as long as it was. We could have let the simulator wait for the longest probation, but that would have hidden this.
 
-**The test.** `health.TestOnlyARelapseAfterAWholeProbationDoublesIt`. Other changes give the seed another course, so it was checked with this change alone.
+**The test.** `health.TestOnlyARelapseAfterAWholeProbationDoublesIt`. Other changes give the seed another course, and it has not been replayed with this change alone.
 
 **The cost.** A node that was called back several times is tested again sooner.

@@ -26,6 +26,6 @@ The guess was that [a refusal](w48-late-refusal.md) now needs the pool to be sur
 
 Without the polling client, 0.3.0 had 22% and 25%, the queue 36% and 39%, and reserving first 24% and 28%. With equal amounts as well, they had about 28%, 23% and 17%. So much of the difference is the price of turns, which keep large takes, scripts and exact reads from starving.
 
-It was not kept. It closes only about half of the gap, and each waiting taker would keep a mark at its home for over a second, for which `DBSIZE` waits there.
+It is in a4978434 and 7795ed6d, and was not kept. It closes only about half of the gap, and each waiting taker would keep a mark at its home for over a second, for which `DBSIZE` waits there.
 
 No rule of waiting can remove the rest. A unit is free from its return until its take's decision. If units return more often than that, there is no instant at which "too few" is true. Counting a take from its prepare would give such instants, but a backup could then contradict the refusal. A whole fix must decide the request in the pool's own slot. A caller gets that today by giving the request's key the pool's tag, if it has no keys elsewhere.

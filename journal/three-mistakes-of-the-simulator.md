@@ -11,3 +11,5 @@ Time in which a learner comes to hold more keys than ever is now given back, if 
 **A clock that nobody asked** (`TestWrongClocksCutOffTogether`). Five of eleven clocks were wrong, so the time could be found only with all six others. The script cut the fleet two seconds after a reboot.
 One right node held no peers, and nobody had yet drawn it as a contact: it got no question, where each of the others got over 150. No promise says how soon the time is found, so the script now waits for that before the cut, and checks all the rest as before.
 Making each node's first contact its successor in the roster would close that gap by construction. We have not tried it.
+
+**A fourth is open** (seed 281206468). A peer won an election under a learning view, whose quorum was itself, and adopted the joint view later in that step. The check runs after the step, and judges by the joint view. Accepting either view would loosen it, so it needs the view at the win.

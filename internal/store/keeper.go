@@ -107,6 +107,14 @@ func (b *ballast) resize(leave int64) error {
 	if b.size() > wanted+wanted/4 {
 		b.shrink(wanted + space.unit)
 	}
+	// A surplus saves making segments again, so it is of use only as far as the log can grow into it.
+	useful := wanted + space.leeway()
+	b.removeEach(func(spare []*segment) int {
+		if b.bytes <= useful {
+			return -1
+		}
+		return slices.IndexFunc(spare, func(s *segment) bool { return b.bytes-int64(s.capacity) >= wanted })
+	})
 	err := b.grow(min(wanted, b.size()+space.unclaimed.Load()-leave))
 	_ = b.measure(true)
 	return err

@@ -30,6 +30,12 @@ func (s *space) allowance() int64 {
 	return min(max(s.held.Load(), leastAllowanceUnits*s.unit), affordable)
 }
 
+// tolerated returns how much removable garbage the log may have before the snapshot is behind.
+func (s *space) tolerated() int64 { return s.allowance() * 5 / 4 }
+
+// leeway returns how much the log can grow before the snapshot is behind: by more garbage, and by a copy of the data.
+func (s *space) leeway() int64 { return max(s.tolerated()-s.removable(), 0) + s.held.Load() }
+
 // packed reports whether the log cannot afford to leave the ends of segments unused.
 func (s *space) packed() bool { return s.allowance() < s.held.Load()/2 || s.pressed() }
 
@@ -46,7 +52,7 @@ func (s *space) catchUpBytes() int64 {
 func (s *space) behind() bool {
 	removable := s.removable()
 	padding := s.held.Load() / s.catchUpBytes() * 2 * blockBytes
-	return removable > padding && (removable > s.allowance()*5/4 || s.urgency() > room.Plenty) || s.pressed()
+	return removable > padding && (removable > s.tolerated() || s.urgency() > room.Plenty) || s.pressed()
 }
 
 // sliceRoom returns the most snapshot that may go with a batch. It must be written before it frees anything, and

@@ -142,6 +142,35 @@ func TestAFullDiskGoesOnAndEmptiesAgain(t *testing.T) {
 	n.restart()
 }
 
+// Where the log comes to rest depends on the timing of the last deletes, and so does what it has left in the ballast.
+func TestAnEmptiedStoreGivesTheDiskBackWhereverItsLogRests(t *testing.T) {
+	const total = 16 << 20
+	n := newTenant(t, newSmallDisk(total))
+	for range 50 {
+		n.growBy("k", int(n.space.unit/3))
+		n.write(n.clear)
+		for extra := range int64(8) {
+			must(t, n.ballast.grow((ballastSegments+extra)*n.space.unit))
+			n.awaitRest()
+			if used, ballast := n.disk.used(), n.ballast.size(); used >= total/4 || ballast < ballastSegments*n.space.unit {
+				t.Fatalf("the store rests at %d bytes, with %d of log and %d of ballast", used, n.DiskBytes(), ballast)
+			}
+		}
+	}
+}
+
+// The segment is left from when the store was larger. If it went, the other program would have its room at once.
+func TestTheBallastKeepsALargeSegmentThatItCannotDoWithout(t *testing.T) {
+	n := newTenant(t, newSmallDisk(1<<30))
+	n.ballast.shrink(0)
+	must(t, n.ballast.add(2, maxUnitBytes, true))
+	n.disk.fill(true)
+	n.letKeeperWork()
+	if has, wanted := n.ballast.size(), n.ballast.wanted(); has < wanted {
+		t.Errorf("the ballast has %d bytes, and should have %d", has, wanted)
+	}
+}
+
 func TestTheBallastOutlastsAnotherProgram(t *testing.T) {
 	disk := newSmallDisk(32 << 20)
 	n := newTenant(t, disk)

@@ -22,4 +22,4 @@ These share no messages. We had 300 stalled subscribers each watch another prefi
 
 **Test.** `gateway.TestABurstInManyMirrorsCutsOffNoSubscriberThatReads`.
 
-**Cost.** A node may give up on a mirror that waits for long, and its subscribers then get new snapshots. Each mirror can still take one change beyond its part, so a very large value under very many prefixes remains a limit, which the manual states.
+**Cost.** A node may give up on a mirror that waits for long, and its subscribers then get new snapshots. Each mirror can still take one change beyond its part, so a very large value under very many prefixes remains a known issue, which `TestKnownS42…` shows.

@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func TestSubscribersThatAreBehindTogetherPayForOneCopy(t *testing.T) {
@@ -56,9 +57,20 @@ func TestSubscribersThatAreBehindTogetherPayForOneCopy(t *testing.T) {
 }
 
 func TestABurstInManyMirrorsCutsOffNoSubscriberThatReads(t *testing.T) {
+	if err := burstInManyMirrors(t, 100_000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownS42AVeryLargeValueInManyMirrorsCutsOffASubscriberThatReads(t *testing.T) {
+	knownbug.Expect(t, "S42", burstInManyMirrors(t, 1<<20))
+}
+
+// burstInManyMirrors gives values of this size to a hundred mirrors, of which only the last has a subscriber that reads.
+func burstInManyMirrors(t *testing.T, valueBytes int) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		const mirrors, changes, memory = 100, 20, 2 * mostBacklogs
-		ledger, value := fair.NewLedger(), bytes.Repeat([]byte("v"), 100_000)
+		ledger, value := fair.NewLedger(), bytes.Repeat([]byte("v"), valueBytes)
 		all, begin := newMirrors(ledger), make(chan struct{})
 		burst := func(yield func(client.Event, error) bool) {
 			<-begin
@@ -92,7 +104,8 @@ func TestABurstInManyMirrorsCutsOffNoSubscriberThatReads(t *testing.T) {
 			return got < changes
 		})
 		if got != changes || lent.Load() > memory {
-			t.Errorf("it got %d changes of %d, and all the backlogs take %d bytes", got, changes, lent.Load())
+			err = fmt.Errorf("it got %d changes of %d, and all the backlogs take %d bytes", got, changes, lent.Load())
 		}
 	})
+	return err
 }

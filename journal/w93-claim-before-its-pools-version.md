@@ -10,7 +10,7 @@ An independent test of subscribers found it. After a take across slots, one mess
 | Give the pool the claim's version when any take is applied. | One that was not placed may take effect after a take with a higher version, and would then change nothing. |
 | **Do that only for a take that was placed** | Chosen. It counts as having happened at its place, so any higher version has come after it. |
 
-The mark says that its take was placed, in a field that 0.3.0 ignores. The backlog sends the pool with the claim, and leaves it out of later writes in which the table is only catching up (`watch/taken.go`). A new pool therefore no longer comes twice. Two rare cases make writes join: a take that was placed before a prefix's first snapshot, and a pool that would seem to end between a take's place and its saved reply.
+The leader remembers that the take was placed. [At first the mark said so](marks-that-did-not-wait.md). The backlog sends the pool with the claim, and leaves it out of later writes in which the table is only catching up (`watch/taken.go`). A new pool therefore no longer comes twice. Two rare cases make writes join: a take that was placed before a prefix's first snapshot, and a pool that would seem to end between a take's place and its saved reply.
 
 The cost is that a subscriber of a pool now waits for placed takes, even if it does not watch their claims.
 

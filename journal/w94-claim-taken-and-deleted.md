@@ -12,4 +12,4 @@ A mark has only a key's first and last state. Both were absent, so the pool set 
 
 The leader refuses it, so that older gateways are covered too. Within one slot it is one write, and works as before. `sim.TestNoRequestTakesFromAPoolThatHasSoldOutSinceItsVote` shows it.
 
-The same mistake had a second form. `DEL claim TAKE pool claim n`, with the amount that the claim had, looked like a change of timer, and so left the pool's version alone. That is the documented way to change a claim, so it is not refused. The new claim is stored with a longer form of one varint, which makes it a take for every release. Other takes that need its amount now wait for the decision, as they did if the amount changed, and one older test was corrected for that. `sim.TestAClaimThatIsDeletedAndTakenAgainChangesItsPoolsVersion` shows it.
+The same mistake had a second form. `DEL claim TAKE pool claim n`, with the amount that the claim had, looked like a change of timer, and so left the pool's version alone. That is the documented way to change a claim, so it is not refused. From cluster version 2 on, the mark says that it is a take. [At first a longer form of a varint did](marks-that-did-not-wait.md). Other takes that need its amount now wait for the decision, as they did if the amount changed, and one older test was corrected for that. `sim.TestAClaimThatIsDeletedAndTakenAgainChangesItsPoolsVersion` shows it.

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
 var release = flag.String("record", "", "the release under whose name to save examples of today's formats")
@@ -17,6 +19,9 @@ var release = flag.String("record", "", "the release under whose name to save ex
 func TestMain(m *testing.M) {
 	if flag.Parse(); *release != "" {
 		if err := record(filepath.Join("testdata", *release+".jsonl")); err != nil {
+			log.Fatal(err)
+		}
+		if err := os.WriteFile(marksPath(compat.Release.Newest), marksAt(compat.Release.Newest), 0o644); err != nil {
 			log.Fatal(err)
 		}
 	}

@@ -27,7 +27,7 @@ var queueBugs = []mutant{
 	{"marks-pay-for-old-values", "a large delete across slots uses up the budget for its own marks",
 		[]edit{{"protocol/kv", "e.isMark() && len(e.Value) > ShortValueBytes", "false"}}},
 	{"command-guards-spoil-a-read", "two looks at an absent key never agree while others guard it",
-		[]edit{{"protocol/kv", "change.form() != absentMarkForm ||", "true ||"}}},
+		[]edit{{"protocol/kv", "!change.isAbsentMark() ||", "true ||"}}},
 	{"command-unranked-all-queue", "every coordinator of the last release gets a place, which it may never use",
 		[]edit{{"protocol/kv", "case p.began == 0 ||", "case true ||"}}},
 	{"queue-puts-confirms-behind-takes", "a confirm waits for the whole crowd at a pool that has sold out",

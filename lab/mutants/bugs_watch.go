@@ -3,7 +3,7 @@ package main
 // Watches and waits.
 var watchBugs = []mutant{
 	{"watch-claim-before-pool", "a subscriber gets a basket's claim without its pool's new version",
-		[]edit{{"protocol/kv", "ps.basis.Next, m.takes()", "ps.basis.Next, false"}}},
+		[]edit{{"protocol/kv", "m.takes() && m.intent.Version == version", "false"}}},
 	{"watch-uncommitted", "subscribers are sent writes that are not committed yet",
 		[]edit{{"protocol/ensemble", "l.feed.Commit(l.committed)", "l.feed.Commit(l.committed + 1)"}}},
 	{"watch-snapshot-too-soon", "a snapshot that holds uncommitted writes passes for the committed state",

@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
 
@@ -24,8 +25,8 @@ func (d markedDate) compare(other markedDate) int {
 const longestAttempt = ticketLife + ticketLife/10
 
 // holdDate is for each request that makes a mark, or joins it.
-func (m *mark) holdDate(now Times) {
-	if date := m.due().Wall; date != NoExpiry.Wall {
+func (m *mark) holdDate(b *Basis) {
+	if date, now := m.due().Wall, b.Now; date != NoExpiry.Wall && b.Formats >= compat.Second {
 		m.decidedBy = max(m.decidedBy, now.Elapsed+min(elapsed.Time(date-now.Wall), longestAttempt))
 	}
 }

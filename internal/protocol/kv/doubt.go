@@ -103,11 +103,12 @@ func (ds *Doubts) Open() (events []DoubtEvent) {
 	return events
 }
 
-// Settles notes the fate of a part, before the write that settles it is followed.
-func (ds *Doubts) Settles(part []byte, committed bool) {
+// Settles notes the fate of a part, before the write that settles it is followed. It reports whether its doubt is Placed.
+func (ds *Doubts) Settles(part []byte, committed bool) (placed bool) {
 	if d := ds.parts[string(part)]; d != nil {
-		d.Applied = committed
+		d.Applied, placed = committed, d.Placed
 	}
+	return placed
 }
 
 // Follow takes in a write that the table already has, and returns its events. Those of different doubts are in no order.
@@ -130,7 +131,7 @@ func (ds *Doubts) Follow(seq Seq, changes []Entry, keys *Table, horizon *Horizon
 		}
 		switch {
 		case change.form() == partForm:
-			events = append(events, DoubtEvent{Doubt: ds.addPart(change, keys, old != nil), Kind: DoubtBegins})
+			events = append(events, DoubtEvent{Doubt: ds.addPart(change, keys, old != nil && old.began < seq), Kind: DoubtBegins})
 		case change.form() == commitForm && slices.ContainsFunc(changes, isReply):
 			prefix := string(hiddenName(partForm, change.Key[len(hiddenPrefix)+1:]))
 			for name, d := range ds.parts {
@@ -155,7 +156,7 @@ func (ds *Doubts) addPart(part Entry, keys *Table, placed bool) *Doubt {
 		marked, _ := keys.Get(key)
 		m := readMark(marked)
 		k := MarkedKey{string(key), m.isWritten() && !(m.base.Deletes() && m.intent.Deletes()), hide(m.base), hide(m.intent), nil}
-		if c := readClaim(m.intent); m.placedTake {
+		if c := readClaim(m.intent); placed && m.takesAt(part.Version) {
 			k.Taken = &Entry{Key: bytes.Clone(c.pool), Value: strconv.AppendInt(nil, c.capacity, 10), Version: m.intent.Version}
 			d.Keys = append(d.Keys, string(c.pool))
 		}

@@ -20,6 +20,7 @@ const (
 	// These are the same two with the client that they count against.
 	ownedReplyForm
 	ownedReservedReplyForm
+	notedMarkForm
 )
 
 // Clients see no key where an entry has one of these forms.
@@ -32,6 +33,7 @@ const (
 	partForm
 	commitForm
 	abortForm
+	notedAbsentMarkForm
 )
 
 func (k Kind) formOf(value []byte) form {
@@ -44,7 +46,13 @@ func (k Kind) formOf(value []byte) form {
 func (e *Entry) form() form { return e.Kind.formOf(e.Value) }
 
 func (e *Entry) isPool() bool { return e.form() == poolForm || e.form() == unbornPoolForm }
-func (e *Entry) isMark() bool { return e.form() == markForm || e.form() == absentMarkForm }
+func (e *Entry) isMark() bool {
+	return e.form() == markForm || e.form() == notedMarkForm || e.isAbsentMark()
+}
+
+func (e *Entry) isAbsentMark() bool {
+	return e.form() == absentMarkForm || e.form() == notedAbsentMarkForm
+}
 
 func (e *Entry) fields() codec.Reader { return codec.NewReader(e.Value[min(len(e.Value), 1):]) }
 
@@ -84,7 +92,7 @@ func (e Entry) Shown() (Entry, bool) {
 		e.Value = r.Bytes()
 	case poolForm:
 		e.Value, e.Version, e.Expiry = r.Bytes(), Seq(r.Uint()), 0
-	case markForm:
+	case markForm, notedMarkForm:
 		return readMark(e).base.Shown()
 	default:
 		return Entry{}, false

@@ -20,33 +20,38 @@ type mark struct {
 	// writer is the id of the part that will replace base with intent.
 	writer []byte
 	intent Entry
+	markNotes
+}
+
+// markNotes are stored in forms of their own, and so may be set only once compat.Second is in use.
+type markNotes struct {
 	// decidedBy is when none of its requests can still take effect. It is zero unless the key has a date.
 	decidedBy elapsed.Time
-	// placedTake is set if the intent is a new claim, and has been placed. Release 0.3 ignores these two fields.
-	placedTake bool
+	// retakes is set if the intent is a new claim, although it has the same value as base.
+	retakes bool
 }
 
 func readMark(e Entry) (m mark) {
 	r := e.fields()
 	m.base, m.guards, m.writer, m.intent = ReadEntry(&r), int(r.Uint()), r.Bytes(), ReadEntry(&r)
 	m.base.Key, m.intent.Key = e.Key, e.Key
-	if r.More() {
-		m.decidedBy = elapsed.Time(r.Int())
+	if e.form() == notedMarkForm || e.form() == notedAbsentMarkForm {
+		m.markNotes = markNotes{elapsed.Time(r.Int()), r.Bool()}
 	}
-	m.placedTake = r.More() && r.Bool()
 	return m
 }
 
 func (m mark) entry(version Seq) Entry {
-	key, f := m.base.Key, markForm
+	key, f, noted := m.base.Key, markForm, notedMarkForm
 	if _, shown := m.base.Shown(); !shown {
-		f = absentMarkForm
+		f, noted = absentMarkForm, notedAbsentMarkForm
 	}
 	m.base.Key, m.intent.Key = nil, nil
 	value := append(make([]byte, 0, 48+len(m.base.Value)+len(m.writer)+len(m.intent.Value)), byte(f))
 	value = m.intent.Append(codec.AppendBytes(codec.AppendUint(m.base.Append(value), m.guards), m.writer))
-	if m.decidedBy != 0 || m.placedTake {
-		value = codec.AppendBool(codec.AppendInt(value, m.decidedBy), m.placedTake)
+	if m.markNotes != (markNotes{}) {
+		value[0] = byte(noted)
+		value = codec.AppendBool(codec.AppendInt(value, m.decidedBy), m.retakes)
 	}
 	return Entry{Key: key, Value: value, Version: version, Kind: Marked}
 }
@@ -128,6 +133,7 @@ func (ps Parts) plan(room []mark, since Savepoint, id []byte, keys [][]byte) []m
 		// A pool's sums follow from its claims' marks.
 		if at := ps.find(key); at >= 0 && !ps.changes[at].isPool() {
 			marks[i] = mark{writer: id, intent: ps.changes[at]}
+			marks[i].retakes = ps.retaken[string(key)]
 		}
 	}
 	ps.RollBack(since)
@@ -161,7 +167,7 @@ func (ps Parts) join(m *mark, key []byte) {
 	if !m.isWritten() {
 		m.guards++
 	}
-	m.holdDate(ps.basis.Now)
+	m.holdDate(&ps.basis)
 }
 
 // CheckKey refuses if a part exists, and the key is not one of its own.
@@ -210,7 +216,7 @@ func (ps Parts) Settle(id []byte, committed bool) {
 		return
 	}
 	ps.change(Entry{Key: part.Key})
-	ps.announce(part.Key, committed)
+	placed := ps.announce(part.Key, committed)
 	keys := keysOfPart(part)
 	marked := slices.Grow(make([]Entry, 0, usualKeys), len(keys))[:len(keys)]
 	for i, key := range keys {
@@ -230,7 +236,7 @@ func (ps Parts) Settle(id []byte, committed bool) {
 		}
 		if applies {
 			e = m.intent
-			Pools(ps).noteTake(m)
+			Pools(ps).noteTake(m, placed && m.takesAt(part.Version))
 		}
 		if ps.endedWhileMarked(e) {
 			e = Entry{Key: e.Key}

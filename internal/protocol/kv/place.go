@@ -7,13 +7,12 @@ type Audience interface {
 	// Watches reports whether any of them follows a key. Only progress rests on its answer.
 	Watches(key []byte) bool
 	// Settles is told the fate of a part, which the changes do not show if its keys have ended. The write may yet be dropped.
-	Settles(part []byte, committed bool)
+	// It reports whether they have seen the part placed. Any other counts as if it had not been.
+	Settles(part []byte, committed bool) (placed bool)
 }
 
-func (ps Parts) announce(part []byte, committed bool) {
-	if ps.basis.Audience != nil {
-		ps.basis.Audience.Settles(part, committed)
-	}
+func (ps Parts) announce(part []byte, committed bool) (placed bool) {
+	return ps.basis.Audience != nil && ps.basis.Audience.Settles(part, committed)
 }
 
 // WritesWatched reports whether any of the keys that Mark was given is to change, and a subscriber follows either that
@@ -56,7 +55,7 @@ func (ps Parts) Place(id []byte) bool {
 		}
 		// A later version would put an intent that has ended beyond the horizon again.
 		if m.isWritten() && !m.intent.Deletes() && !ps.basis.Horizon.Ends(m.intent) {
-			m.intent.Version, m.placedTake = ps.basis.Next, m.takes()
+			m.intent.Version = ps.basis.Next
 			placed = append(placed, m.entry(ps.basis.Next))
 		}
 	}

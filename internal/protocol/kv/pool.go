@@ -87,7 +87,8 @@ func (ps Pools) Take(poolKey, key []byte, amount, capacity int64, timer Timer) (
 	}
 	value := append(make([]byte, 0, 24+len(poolKey)), byte(claimForm))
 	value = append(codec.AppendInt(codec.AppendInt(appendDecimal(value, amount), amount), p.capacity), poolKey...)
-	e := Entry{Key: key, Value: ps.unlikeStored(key, value), Version: ps.basis.Next, Expiry: ps.claimTimer(timer), Kind: Pooled}
+	ps.noteRetake(key, value)
+	e := Entry{Key: key, Value: value, Version: ps.basis.Next, Expiry: ps.claimTimer(timer), Kind: Pooled}
 	if ps.change(e); ps.skipsSums {
 		return p.left() - amount, true
 	}

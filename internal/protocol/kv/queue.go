@@ -302,7 +302,7 @@ func (q *Queue) Dismiss() {
 
 // NoteChange follows each that a request has made.
 func (q *Queue) NoteChange(change *Entry, seq Seq) {
-	if l := q.lineAt(change.Key); l != nil && !change.Deletes() && (change.form() != absentMarkForm || readMark(*change).isWritten()) {
+	if l := q.lineAt(change.Key); l != nil && !change.Deletes() && (!change.isAbsentMark() || readMark(*change).isWritten()) {
 		l.made = seq
 	}
 }

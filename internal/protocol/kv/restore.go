@@ -17,7 +17,7 @@ func (s Snapshot) Portable(e Entry) (_ Entry, live bool) {
 				*inner = Entry{Key: e.Key}
 			}
 		}
-		m.decidedBy, m.placedTake = 0, false
+		m.markNotes = markNotes{} // A backup's format has none.
 		return m.entry(e.Version), true
 	case e.Deletes() || !s.Present(e):
 		return e, false

@@ -2,7 +2,8 @@ package kv
 
 import (
 	"bytes"
-	"slices"
+
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
 // A pool that OF has made ends with its last claim. An undecided take has voted on how long its pool would last, so
@@ -56,12 +57,12 @@ func (ps Pools) reliedOn(m mark) Timer {
 
 // noteTake gives a new version to the pool from which a mark takes, when that is applied. A take that was placed has
 // happened at its place, and so before any that has given the pool a higher one.
-func (ps Pools) noteTake(m mark) {
+func (ps Pools) noteTake(m mark, placed bool) {
 	var p pool
 	if !m.takes() || !p.open(ps.Txn, readClaim(m.intent).pool) {
 		return
 	}
-	if m.placedTake {
+	if placed {
 		p.version = max(p.version, m.intent.Version)
 	} else {
 		p.version = ps.Version()
@@ -69,13 +70,16 @@ func (ps Pools) noteTake(m mark) {
 	p.save()
 }
 
-// unlikeStored returns the value for a new claim. A mark tells a take from a change of timer by its two values, so one that
-// equals the claim which its request has just deleted gets a longer form of its first varint. Every release reads that alike.
-func (ps Pools) unlikeStored(key, value []byte) []byte {
-	if ps.isStep && ps.find(key) >= 0 {
-		if stored, _ := ps.basis.get(key, 0); bytes.Equal(stored.Value, value) {
-			return slices.Concat([]byte{value[0], value[1] | 0x80, 0}, value[2:])
-		}
+// noteRetake is told of each new claim. A mark tells a take from a change of timer by its two values, which does not
+// work if the claim equals one that its request has just deleted.
+func (ps Pools) noteRetake(key, value []byte) {
+	if !ps.isStep || ps.find(key) < 0 || ps.basis.Formats < compat.Second {
+		return
 	}
-	return value
+	if stored, _ := ps.basis.get(key, 0); bytes.Equal(stored.Value, value) {
+		if ps.retaken == nil {
+			ps.retaken = map[string]bool{}
+		}
+		ps.retaken[string(key)] = true
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
 // Basis is what a leader lends to a transaction.
@@ -24,6 +25,8 @@ type Basis struct {
 	Generation uint32
 	// LastLoss is the generation in which, as far as the node knows, any ensemble last gave up data, or zero.
 	LastLoss uint32
+	// Formats is the cluster version whose forms may be written.
+	Formats compat.Version
 	// Settled is set if every write so far is committed.
 	Settled bool
 	// ErasuresSettled is set if every delete is.
@@ -113,6 +116,8 @@ type findings struct {
 	prepaid int
 	// workWithheld is the part of MaxWorkBytes that LimitWork has taken away.
 	workWithheld int
+	// retaken has the keys whose marks are to get markNotes.retakes.
+	retaken map[string]bool
 	// draft is nil unless this is the Txn of a Draft.
 	draft *Draft
 	queuing

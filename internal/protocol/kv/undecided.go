@@ -13,11 +13,14 @@ func (m mark) due() Times { return Earliest(m.base.Expiry.Due(), m.intent.Expiry
 
 // changesValue reports whether the intent does more than change the key's timer.
 func (m mark) changesValue() bool {
-	return m.isWritten() && (m.base.Kind != m.intent.Kind || !bytes.Equal(m.base.Value, m.intent.Value))
+	return m.isWritten() && (m.retakes || m.base.Kind != m.intent.Kind || !bytes.Equal(m.base.Value, m.intent.Value))
 }
 
 // takes reports whether the intent is a new claim.
 func (m mark) takes() bool { return m.intent.form() == claimForm && m.changesValue() }
+
+// takesAt reports whether that claim has a version. It has its part's, unless it had ended before that was placed.
+func (m mark) takesAt(version Seq) bool { return m.takes() && m.intent.Version == version }
 
 // undecided sums up a table's parts and marks. It follows from the entries, so every peer has it.
 type undecided struct {

@@ -99,10 +99,8 @@ func (f *Feed) Watches(key []byte) (watched bool) {
 }
 
 // Settles implements kv.Audience.
-func (f *Feed) Settles(part []byte, committed bool) {
-	if f.doubts != nil {
-		f.doubts.Settles(part, committed)
-	}
+func (f *Feed) Settles(part []byte, committed bool) (placed bool) {
+	return f.doubts != nil && f.doubts.Settles(part, committed)
 }
 
 // NeedsParts reports whether FollowParts must come before a query is admitted.

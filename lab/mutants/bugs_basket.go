@@ -73,7 +73,7 @@ var basketBugs = []mutant{
 	{"command-take-outlasts-its-pool", "a take across slots commits after the last claim of its pool is due",
 		[]edit{{"protocol/kv", "return dueAt(p.lastsUntil())", "return 0"}}},
 	{"command-take-keeps-the-version", "a take across slots leaves its pool's version as it was",
-		[]edit{{"protocol/kv", "Pools(ps).noteTake(m)", ""}}},
+		[]edit{{"protocol/kv", "if !m.takes() || !p.open(", "if true || !p.open("}}},
 	{"command-commit-after-its-own-timer", "a request across slots takes effect after a timer that it sets is due",
 		[]edit{{"protocol/kv", "limit(marks[i].intent.Expiry, timeToCommit+2*age)", ""}}},
 	{"look-misses-a-resize", "two looks agree although a pool has had another capacity between them",

@@ -33,7 +33,7 @@ var watchBugs = []mutant{
 	{"watch-waits-for-later-marks", "a write is withheld until no watched key at all is marked",
 		[]edit{{"protocol/watch", "b.writes[0].doubts == 0", "len(b.doubts) == 0"}}},
 	{"watch-places-at-the-prepare", "a request that was never placed is sent before writes that may have come first",
-		[]edit{{"protocol/kv", "ds.addPart(change, keys, old != nil)", "ds.addPart(change, keys, true)"}}},
+		[]edit{{"protocol/kv", "ds.addPart(change, keys, old != nil && old.began < seq)", "ds.addPart(change, keys, true)"}}},
 	{"watch-places-at-the-apply", "a request that was never placed is sent after writes that may have followed it",
 		[]edit{{"protocol/watch", "k.from.until = k.place.seq", ""}}},
 	{"watch-ends-a-marked-key-late", "subscribers see a hold end without its marked key",

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -20,7 +21,7 @@ type leader struct {
 }
 
 func newLeader(t *testing.T) *leader {
-	return &leader{t, kv.Basis{Keys: new(kv.Table), Erasures: new(kv.Erasures), Next: 1, Now: kv.Times{Wall: 1000e6, Elapsed: 20e6}}}
+	return &leader{t, kv.Basis{Keys: new(kv.Table), Erasures: new(kv.Erasures), Next: 1, Now: kv.Times{Wall: 1000e6, Elapsed: 20e6}, Formats: compat.Release.Newest}}
 }
 
 // run returns the reply to a line, with spaces for line breaks and no lengths.

@@ -167,6 +167,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W92](w92-resend-whose-home-was-lost.md) | a resend whose request key was lost was told that nothing had changed (partly open) |
 | [W93](w93-claim-before-its-pools-version.md) | a subscriber got a claim before its pool's new version |
 | [W94](w94-claim-taken-and-deleted.md) | a basket that took a claim and deleted it guarded nothing |
+| [Marks](marks-that-did-not-wait.md) | new forms of marks did not wait for the cluster's version; four forms that still do not |
 | [W95](w95-a-stale-note-of-no-use.md) | a stale note let init found a cluster over sales (partly open) |
 | [L29, L35](s07-l29-l35-left-open.md) | why a root of two stops, and why an ensemble of three no longer does |
 | [S7](s07-the-first-election.md) | a new cluster waited for a founder that got no data |

@@ -33,11 +33,13 @@ func TestARelayedLookupKeepsToItsRoom(t *testing.T) {
 }
 
 func TestAReadFollowsAnEarlierWriteOfItsPipelineAtAnyDistance(t *testing.T) {
-	c := start(t, Config{}).dial()
-	for _, between := range []int{0, 1, aheadRequests, 2 * aheadRequests} {
-		c.script("SET a old => OK")
-		c.send(slices.Concat([]string{"GET a", "SET a new"}, slices.Repeat([]string{"GET b"}, between), []string{"GET a"})...)
-		c.expect(slices.Concat([]string{"old", "OK"}, slices.Repeat([]string{"nil"}, between), []string{"new"})...)
+	f := start(t, Config{})
+	for _, c := range []*testClient{f.dial(), f.dial().smart()} { // Only a stock client's order is also kept by steering.
+		for _, between := range []int{0, 1, aheadRequests, 2 * aheadRequests} {
+			c.script("SET a old => OK")
+			c.send(slices.Concat([]string{"GET a", "SET a new"}, slices.Repeat([]string{"GET b"}, between), []string{"GET a"})...)
+			c.expect(slices.Concat([]string{"old", "OK"}, slices.Repeat([]string{"nil"}, between), []string{"new"})...)
+		}
 	}
 }
 

@@ -80,6 +80,11 @@ func (r *Recorder) connect(dial dialer, addr string) (*Conn, error) {
 	return &Conn{Conn: conn, recorder: r, redial: redial, who: FirstPlainClient + int(r.counter.Add(1)), in: bufio.NewReader(conn)}, nil
 }
 
+// DeclineForwarding opens as the Go client does, so that the node answers by itself or refuses. It must come first.
+func (c *Conn) DeclineForwarding() error {
+	return errors.Join(c.call("TUTTI.CLUSTER"), c.call("TUTTI.CLOCK"))
+}
+
 // Send writes a command. It enters the history only through Receive, which must follow.
 func (c *Conn) Send(command Command) Sent {
 	sent := Sent{command, command.Begin(c.who, c.recorder.Now())}

@@ -297,6 +297,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [T14](t14-unchecked-fixes.md) | four fixes had no test |
 | [T16](t16-a-freeze-outlasts-its-deadline.md) | a test of the box office failed on slower machines |
 | [T19](t19-ballast-of-an-emptied-store.md) | an emptied store kept ballast that it could never use |
+| [T20](t20-a-read-forwarded-across-a-cut.md) | a test took a forwarded read for a false majority |
 | [T17](three-mistakes-of-the-simulator.md) | two seeds and a script that failed by the simulator's own fault |
 
 ## The bugs of 47501fc

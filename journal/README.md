@@ -220,6 +220,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S82](s82-one-doomed-basket.md) | one basket that wanted a dead ensemble failed its connection's others |
 | [S83](s83-hung-up-baskets.md) | a hung-up caller's baskets held up their seats |
 | [S84](s84-founders-left-out-for-too-long.md) | init failed because a busy founder was left out for too long |
+| [S85](s85-a-copy-for-each-pool.md) | one basket with many takes stalled a node's subscribers |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
 | [R30](r30-no-page-for-a-dead-cell.md) | nothing paged when a whole cell was dead |

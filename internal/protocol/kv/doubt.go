@@ -75,6 +75,8 @@ type Doubts struct {
 	seq     Seq
 	horizon *Horizon
 	tx      Txn
+	// opened counts the doubts that have begun.
+	opened uint64
 }
 
 type openDoubt struct {
@@ -148,6 +150,7 @@ func isReply(e Entry) bool { return e.Kind == Saved && e.form() < unseen }
 
 func (ds *Doubts) addPart(part Entry, keys *Table, placed bool) *Doubt {
 	d := &openDoubt{Doubt: Doubt{Placed: placed}, began: ds.seq}
+	ds.opened++
 	hide := func(e Entry) Hidden {
 		_, present := e.Shown()
 		return Hidden{Present: present, Pool: ds.addPoolOf(e, d, keys), timed: Entry{Version: e.Version, Expiry: e.Expiry}}

@@ -18,6 +18,8 @@ type fragilePool struct {
 	turn *PoolTurn
 	// hungAt is the last write after which it hung on those.
 	hungAt Seq
+	// listedBy is what Doubts.opened was when a doubt last put it among its keys.
+	listedBy uint64
 }
 
 func (p *fragilePool) event() DoubtEvent {
@@ -45,8 +47,8 @@ func (ds *Doubts) addPoolOf(e Entry, d *openDoubt, keys *Table) *string {
 	if ds.pools[key] == nil {
 		ds.pools[key] = &fragilePool{turn: new(PoolTurn)}
 	}
-	if !slices.Contains(d.Keys, key) {
-		d.Keys = append(d.Keys, key)
+	if p := ds.pools[key]; p.listedBy != ds.opened {
+		d.Keys, p.listedBy = append(d.Keys, key), ds.opened
 	}
 	return &key
 }

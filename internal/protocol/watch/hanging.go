@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
@@ -55,29 +54,31 @@ func (h hanging) asSent(keys iter.Seq[string]) (entries []byte) {
 
 // correct takes in the next write, and rewrites its entries of the pools that hung before it or hang after it.
 func (h hanging) correct(w *heldWrite) {
+	v := revision{entries: w.entries}
 	for _, key := range slices.Sorted(maps.Keys(w.pools)) {
 		p, news := h[key], w.pools[key]
 		p.claims += news.claims
 		if p.turn != nil || news.turn != nil {
-			p.correct(w, key, news.turn)
+			p.correct(&v, w.seq, key, news.turn)
 		}
 		if h[key] = p; p.claims == 0 && p.turn == nil {
 			delete(h, key)
 		}
 	}
+	w.entries = v.result()
 }
 
-func (p *hangingPool) correct(w *heldWrite, key string, turn *kv.PoolTurn) {
-	others := without(w.entries, key)
+func (p *hangingPool) correct(v *revision, seq kv.Seq, key string, turn *kv.PoolTurn) {
 	e := kv.Entry{Version: p.sent}
 	switch {
-	case turn == nil && len(others) < len(w.entries), p.turn == nil && !turn.Hangs:
+	case turn == nil && v.had(key), p.turn == nil && !turn.Hangs:
 		p.turn = nil // The request that ends its last claim has also written the pool's key.
 		return
 	case p.turn == nil:
 		p.turn, p.sent, e = turn, turn.Shown.Version, turn.Shown
 	case turn != nil:
-		p.turn, w.entries, e = turn, others, turn.Shown
+		p.turn, e = turn, turn.Shown
+		v.drop(key)
 	}
 	switch {
 	case !p.turn.Hangs:
@@ -86,18 +87,10 @@ func (p *hangingPool) correct(w *heldWrite, key string, turn *kv.PoolTurn) {
 		e = kv.Entry{Key: []byte(key)}
 	case e.Version == 0:
 		e = p.turn.Shown
-		e.Version = w.seq
+		e.Version = seq
 	}
 	if e.Version != p.sent {
-		w.entries, p.sent = e.Append(others), e.Version
+		p.sent = e.Version
+		v.replace(e)
 	}
-}
-
-func without(entries []byte, key string) (others []byte) {
-	for r := codec.NewReader(entries); r.More(); {
-		if e := kv.ReadEntry(&r); string(e.Key) != key {
-			others = e.Append(others)
-		}
-	}
-	return others
 }

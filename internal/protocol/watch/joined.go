@@ -26,10 +26,11 @@ func withoutUndoneDeletes(changes []byte) []byte {
 }
 
 func deletesAny(changes []byte, keys []string) bool {
+	deleted := map[string]bool{}
 	for r := codec.NewReader(changes); r.More(); {
-		if e := kv.ReadEntry(&r); e.Deletes() && slices.Contains(keys, string(e.Key)) {
-			return true
+		if e := kv.ReadEntry(&r); e.Deletes() {
+			deleted[string(e.Key)] = true
 		}
 	}
-	return false
+	return slices.ContainsFunc(keys, func(key string) bool { return deleted[key] })
 }

@@ -43,6 +43,7 @@ func (k settledKey) countTake(settling *heldWrite) {
 
 // correct takes in the next write, after hanging.correct has.
 func (ts takenPools) correct(w *heldWrite, h hanging) {
+	v := revision{entries: w.entries}
 	for _, key := range slices.Sorted(maps.Keys(w.pools)) {
 		news := w.pools[key]
 		if ts[key] == nil && news.takes > 0 {
@@ -51,14 +52,14 @@ func (ts takenPools) correct(w *heldWrite, h hanging) {
 		if p := ts[key]; p != nil {
 			p.takes, p.shownAt = p.takes+news.takes, max(p.shownAt, news.shownAt)
 			if p.endsAt == w.seq {
-				w.entries = append(kv.Entry{Key: []byte(key)}.Append(nil), w.entries...)
+				v.before = kv.Entry{Key: []byte(key)}.Append(v.before)
 			}
 		}
 		if hasEnded := h[key].turn != nil && h[key].sent == 0; news.shown != nil && !hasEnded {
-			w.entries = news.shown.Append(without(w.entries, key))
+			v.replace(*news.shown)
 		}
 	}
-	if len(ts) == 0 {
+	if w.entries = v.result(); len(ts) == 0 {
 		return
 	}
 	var kept []byte

@@ -1,0 +1,50 @@
+package watch
+
+import (
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// A revision gathers changes to a write's entries, so that any number of them cost one pass. It adds each key at most once.
+type revision struct {
+	// before and entries lose the dropped keys, and added follows them.
+	before, entries, added []byte
+	dropped, keys          map[string]bool
+}
+
+// had reports whether the write has come with an entry of this key.
+func (v *revision) had(key string) bool {
+	if v.keys == nil {
+		v.keys = map[string]bool{}
+		for r := codec.NewReader(v.entries); r.More(); {
+			v.keys[string(kv.ReadEntry(&r).Key)] = true
+		}
+	}
+	return v.keys[key]
+}
+
+func (v *revision) drop(key string) {
+	if v.dropped == nil {
+		v.dropped = map[string]bool{}
+	}
+	v.dropped[key] = true
+}
+
+func (v *revision) replace(e kv.Entry) {
+	v.drop(string(e.Key))
+	v.added = e.Append(v.added)
+}
+
+func (v *revision) result() (kept []byte) {
+	if v.before == nil && v.dropped == nil {
+		return v.entries
+	}
+	for _, entries := range [...][]byte{v.before, v.entries} {
+		for r := codec.NewReader(entries); r.More(); {
+			if e := kv.ReadEntry(&r); !v.dropped[string(e.Key)] {
+				kept = e.Append(kept)
+			}
+		}
+	}
+	return append(kept, v.added...)
+}

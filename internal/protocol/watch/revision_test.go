@@ -1,0 +1,42 @@
+package watch
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+func TestAWriteIsNotCopiedForEachOfItsPools(t *testing.T) {
+	const takes, version = 300, 2
+	b, d := newBacklog(""), &kv.Doubt{Placed: true}
+	placing, settled := []kv.DoubtEvent{{Doubt: d, Kind: kv.DoubtBegins}}, &kv.Hindsight{Applied: true}
+	var entries []byte
+	for i := range takes {
+		name, claim := fmt.Sprintf("pool%01000d", i), fmt.Sprintf("claim%01000d", i)
+		pool := kv.Entry{Key: []byte(name), Value: []byte("6"), Version: version}
+		placing = append(placing, kv.DoubtEvent{Doubt: &kv.Doubt{Keys: []string{name}}, Kind: kv.PoolTurns,
+			Pool: &kv.PoolTurn{Shown: kv.Entry{Key: pool.Key, Value: pool.Value}, Hangs: true}})
+		settled.Marked = append(settled.Marked, kv.MarkedKey{Key: claim, Written: true, Intent: kv.Hidden{Present: true, Pool: &name}, Taken: &pool})
+		entries = pool.Append(kv.Entry{Key: []byte(claim), Value: []byte("1"), Version: version}.Append(entries))
+	}
+	b.add(version, 1, nil, placing)
+	b.add(version+1, 1, entries, []kv.DoubtEvent{{Doubt: d, Kind: kv.DoubtEnds, Hindsight: settled}})
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	message := b.next()
+	runtime.ReadMemStats(&after)
+	if copies := int(after.TotalAlloc-before.TotalAlloc) / len(entries); copies > 30 {
+		t.Errorf("it took as much memory as %d copies of the write", copies)
+	}
+	sent := 0
+	for r := codec.NewReader(message.entries); r.More(); sent++ {
+		kv.ReadEntry(&r)
+	}
+	if sent != 2*takes {
+		t.Errorf("the message has %d entries for %d claims and their pools", sent, takes)
+	}
+}

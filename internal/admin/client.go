@@ -141,6 +141,9 @@ func (c *Client) Do(ctx context.Context, command Command) (*Plan, error) {
 		if !isOvertaken(err) || !wait.For(ctx, rand.N(retryEvery)) {
 			return after, err
 		}
+		if c.adrift && command.Since == 0 {
+			command.Since = command.Seen
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/wait"
@@ -115,6 +116,8 @@ type Command struct {
 	Seen        meta.Revision       `json:"seen,omitzero"`
 	Backup      uint64              `json:"backup,string,omitzero"`
 	Version     compat.Version      `json:"version,omitzero"`
+	// Since is, for a repeat, the Seen of the first copy that may have been carried out: see errSuperseded.
+	Since meta.Revision `json:"since,omitzero"`
 	// Generation is, for AcceptLoss and Open, the newest that the operator saw among the ensembles.
 	Generation uint32 `json:"generation,omitzero"`
 	// Spared is, for AcceptLoss, the nodes whose copies are kept even if they are recorded as lost:
@@ -271,24 +274,9 @@ func (s *Server) petition(ctx context.Context, p petition) (*meta.State, error) 
 	defer cancel()
 	n := s.node.Load()
 	p.Caller = callerOf(ctx).forRoot()
-	var decided meta.Revision
-	var cause error
-	for attempt := 0; ; attempt++ {
-		try, cancel := context.WithTimeout(ctx, decideTimeout)
-		err := p.send(try, s.peers(), s.guessRoot(attempt).PeerAddr, &decided)
-		cancel()
-		if err == nil {
-			break
-		}
-		if rpc.Refused(err) {
-			return nil, err
-		}
-		if ctx.Err() == nil || cause == nil {
-			cause = err
-		}
-		if !wait.For(ctx, 50*time.Millisecond) {
-			return nil, fmt.Errorf("the root did not confirm the request, which is safe to repeat; `tutti status` says whether the root is serving: %w", cause)
-		}
+	decided, err := p.deliver(ctx, s.peers(), func(attempt int) string { return s.guessRoot(attempt).PeerAddr })
+	if err != nil {
+		return nil, err
 	}
 	for n.Meta().Revision < decided {
 		if !wait.For(ctx, 5*time.Millisecond) {
@@ -296,6 +284,43 @@ func (s *Server) petition(ctx context.Context, p petition) (*meta.State, error) 
 		}
 	}
 	return n.Meta(), nil
+}
+
+// deliver tries one node after another until the root's leader answers, and returns a revision that includes its decision.
+func (p petition) deliver(ctx context.Context, caller rpc.Caller, guess func(attempt int) string) (meta.Revision, error) {
+	var decided meta.Revision
+	var cause error
+	adrift := false
+	for attempt := 0; ; attempt++ {
+		try, cancel := context.WithTimeout(ctx, decideTimeout)
+		err := p.send(try, caller, guess(attempt), &decided)
+		cancel()
+		if err == nil {
+			return decided, nil
+		}
+		if adrift && (isOvertaken(err) || usersHaveChanged(err)) {
+			// An earlier try may be what has overtaken this one, and the sender must know that before it repeats.
+			return 0, errors.New("the root did not confirm the request, but may have carried it out")
+		}
+		if rpc.Refused(err) {
+			return 0, err
+		}
+		adrift = adrift || mayHaveBeenDecided(err)
+		if ctx.Err() == nil || cause == nil {
+			cause = err
+		}
+		if !wait.For(ctx, 50*time.Millisecond) {
+			return 0, fmt.Errorf("the root did not confirm the request, which is safe to repeat; `tutti status` says whether the root is serving: %w", cause)
+		}
+	}
+}
+
+// leadsNoRoot follows a node's name in its answer to a petition that it has not looked at. Every release has these words.
+const leadsNoRoot = " does not lead the root"
+
+func mayHaveBeenDecided(failure error) bool {
+	_, kept := errors.AsType[unsent](failure)
+	return !kept && !strings.HasSuffix(failure.Error(), leadsNoRoot)
 }
 
 // send passes an operator's deadline on, since the root's leader may be paused too.
@@ -333,7 +358,7 @@ func (s *Server) decide(ctx context.Context, p petition) (meta.Revision, error) 
 		return records, asRefusal(err)
 	})
 	if errors.Is(err, core.ErrNotRoot) {
-		err = fmt.Errorf("%s does not lead the root", s.cfg.Self.Name)
+		err = errors.New(s.cfg.Self.Name + leadsNoRoot)
 	}
 	return n.Meta().Revision, err
 }

@@ -40,11 +40,16 @@ func deadlineAt(ctx context.Context, caller rpc.Caller, node, clock string) (que
 	return fmt.Sprintf("?%s="+deadlineFormat, deadlineParameter, reading.Boot, until), checkDeadline(ctx)
 }
 
+// unsent is a failure from before the change itself was sent.
+type unsent struct{ error }
+
+func (u unsent) Unwrap() error { return u.error }
+
 // passOn sends a change to another node, where it lapses before ctx's deadline.
 func passOn(ctx context.Context, caller rpc.Caller, node, path string, in, out any) error {
 	query, err := deadlineAt(ctx, caller, node, peerClockPath)
 	if err != nil {
-		return err
+		return unsent{err}
 	}
 	return caller.Call(ctx, node, path+query, in, out)
 }

@@ -26,6 +26,23 @@ func isOvertaken(err error) bool {
 	return ok && refusal.Code == errOvertaken.Code
 }
 
+// A copy that went unanswered may have been carried out, and then undone by another operator. So its sender repeats it
+// only if that changes nothing, or if nobody has since written the record that the command is about.
+var errSuperseded = errors.New("the command may have been carried out already, and what it concerns has changed since, perhaps by another operator's order. " +
+	"So it was not carried out again: check how things stand, and run it again if you still want it")
+
+// wouldOverrule reports whether the records that a repeat would write may undo a later command.
+func (c Command) wouldOverrule(s *meta.State, records []meta.Record) bool {
+	// CancelMoves always writes the settings again.
+	if c.Since == 0 || len(records) == 0 || c.Verb == CancelMoves && len(records) == 1 {
+		return false
+	}
+	if c.Node == "" {
+		return s.Cluster.Revision > c.Since
+	}
+	return slices.ContainsFunc(s.Nodes(), func(n *meta.Node) bool { return n.Name == c.Node && n.Revision > c.Since })
+}
+
 // isFenced is false of the verbs that name what they apply to, such as a generation or a backup, and that nothing undoes.
 func (v Verb) isFenced() bool {
 	return !slices.Contains([]Verb{AcceptLoss, ConfirmResumeOff, FinishRestore, catchUp}, v)
@@ -64,6 +81,9 @@ func (c Command) fence(decide root.Command) root.Command {
 			return nil, errOvertaken
 		}
 		records, err := decide(s)
+		if err == nil && c.wouldOverrule(s, records) {
+			return nil, errSuperseded
+		}
 		isOwn := func(rec meta.Record) bool { return slices.Equal(rec.Key(), own.Key()) }
 		if err == nil && !slices.ContainsFunc(records, isOwn) {
 			records = append(records, new(*own))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"reflect"
 	"slices"
 	"time"
 
@@ -69,6 +70,8 @@ type UserChange struct {
 	Hash meta.PasswordHash `json:"hash,omitzero"`
 	// Seen is the Users.Revision that the operator saw.
 	Seen meta.Revision `json:"seen,string"`
+	// Confirm is for a repeat that must change nothing, since an earlier copy may have been carried out: see errSuperseded.
+	Confirm bool `json:"confirm,omitzero"`
 }
 
 // LogValue leaves out the hash.
@@ -87,7 +90,18 @@ func (c UserChange) forRoot() root.Command {
 	if change == nil {
 		change = func(*meta.User) error { return rpc.Refuse("there is no verb %q", c.Verb) }
 	}
-	return root.ChangeUser(c.Seen, c.User.Name, change)
+	return root.ChangeUser(c.Seen, c.User.Name, func(u *meta.User) error {
+		before := *u
+		err := change(u)
+		if err == nil && c.Confirm && !reflect.DeepEqual(*u, before) {
+			return errSuperseded
+		}
+		return err
+	})
+}
+
+func usersHaveChanged(err error) bool {
+	return rpc.Refused(err) && err.Error() == root.ErrUsersChanged.Error()
 }
 
 func usersOf(state *meta.State) *Users {
@@ -215,17 +229,19 @@ func (c *Client) overruled(ctx context.Context, err error) bool {
 
 // ChangeUser makes a change, with a new password unless that is empty, and returns the users that result.
 func (c *Client) ChangeUser(ctx context.Context, change UserChange, password string) (after *Users, err error) {
+	c.adrift = false
 	err = retry(ctx, func() error {
 		before, err := c.Users(ctx, true)
 		if err != nil {
 			return err
 		}
+		change.Confirm = change.Confirm || c.adrift && before.Revision != change.Seen
 		change.Seen = before.Revision
 		if password != "" {
 			change.Hash = auth.Hash(before.Cluster, change.User.Name, password)
 		}
 		err = c.call(ctx, usersPath, change, &after)
-		if rpc.Refused(err) && err.Error() == root.ErrUsersChanged.Error() {
+		if usersHaveChanged(err) {
 			return root.ErrUsersChanged // This is no late copy, so it is made again.
 		}
 		return err

@@ -11,3 +11,5 @@ import (
 func (o Operator) BeginRestore(ctx context.Context, b *backup.Backup, req admin.InitRequest) (*admin.Transfer, error) {
 	return o.restoring(ctx, RestoreOptions{InitRequest: req, Given: func(string) bool { return false }}.request(b))
 }
+
+var PlanAgain = planAgain

@@ -94,7 +94,7 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 }
 
 func planAgain(ctx context.Context, o Operator, last *admin.Plan) (*admin.Plan, error) {
-	plan, err := o.do(ctx, admin.Command{Verb: admin.Rebalance, Count: last.MaxMoves})
+	plan, err := o.do(ctx, admin.Command{Verb: admin.Rebalance, Count: last.MaxMoves, Since: last.Revision})
 	if err == nil {
 		o.printPlan(plan)
 	}

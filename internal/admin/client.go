@@ -72,22 +72,6 @@ func NewClient(addr []string, credentials auth.Client) (*Client, error) {
 // Close closes the client's connections.
 func (c *Client) Close() { c.caller.Close() }
 
-// Init creates a cluster from the client's nodes, waiting a while for the first to start.
-func (c *Client) Init(ctx context.Context, req InitRequest) (result InitResult, err error) {
-	if c.given.Named() {
-		return result, rpc.Refuse("--addr names cluster %s, but a new cluster gets a new name. If a new one is what you want, on these nodes, give only their hosts", c.given.Name)
-	}
-	req.Addrs = slices.Clone(c.addrs)
-	starting, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	if err := retry(starting, func() error { return c.choose(starting, false) }); err != nil {
-		return result, err
-	}
-	err = c.caller.Call(ctx, c.addrs[0].HTTP(), initPath, req, &result)
-	c.keepTo(result.Cluster)
-	return result, err
-}
-
 // MarkLost tells the cluster that nodes' disks are gone for good. It needs no root. It marks none
 // unless all may be marked, and sure says that the operator has seen to it that their machines are off.
 func (c *Client) MarkLost(ctx context.Context, nodes []string, sure bool) error {

@@ -36,6 +36,9 @@ func newClock() *clock {
 	return &clock{startRaw: oscillator(), start: time.Now(), startSlept: timeSuspended(), oscillator: oscillator, timeSuspended: timeSuspended}
 }
 
+// NewClock returns a clock like a Node's, for a process that has no Node yet.
+func NewClock() func() mono.Time { return newClock().Now }
+
 // Now implements core.Clock.
 func (c *clock) Now() mono.Time {
 	now, _ := c.Awake()

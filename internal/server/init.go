@@ -27,8 +27,7 @@ import (
 // it: if it is a member, the init stands; if it has stopped trying, the init never will.
 
 const (
-	initTimeout = time.Minute
-	initFanOut  = 64
+	initFanOut = 64
 	// A node named to init may take startTimeout to answer. One that is only in some node's
 	// --join is left out after seedTimeout.
 	startTimeout = 10 * time.Second
@@ -58,7 +57,7 @@ func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.
 		return admin.InitResult{}, err
 	}
 	defer s.endInit()
-	ctx, cancel := context.WithTimeout(ctx, initTimeout)
+	ctx, cancel := context.WithTimeout(ctx, admin.InitTimeout)
 	defer cancel()
 	found, err := s.survey(ctx, req)
 	if err != nil {
@@ -82,6 +81,9 @@ func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.
 		return admin.InitResult{}, err
 	}
 	encoded := genesis.Append(nil)
+	if err := admin.MayFound(ctx); err != nil {
+		return admin.InitResult{}, err
+	}
 	if err := s.adopt(encoded); err != nil {
 		return admin.InitResult{}, err
 	}

@@ -6,9 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,10 +14,6 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
-	"github.com/brightgate/tutti/internal/network/address"
-	"github.com/brightgate/tutti/internal/network/rpc"
-	"github.com/brightgate/tutti/internal/protocol/compat"
-	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
@@ -80,17 +74,8 @@ func TestOneOfRivalInitsWins(t *testing.T) {
 // is granted when finish is called.
 func stallInit(t *testing.T) (c *devcluster.Cluster, finish func()) {
 	c = devtest.Launch(t, devcluster.Config{Nodes: 3, ServeArgs: []string{"--log-level=debug"}})
-	at, err := address.Parse(spareAddrs(t)[0])
-	must(t, err)
-	self := meta.Node{ID: math.MaxUint64, Name: "slow", Versions: compat.Standing{Range: compat.Release}, ClientAddr: at.Client(), PeerAddr: at.Peer(), HTTPAddr: at.HTTP()}
 	granted, finish := context.WithCancel(t.Context())
-	mux := http.NewServeMux()
-	mux.Handle(helloPath, rpc.Post(func(context.Context, hello) (greeting, error) { return greeting{Node: self}, nil }))
-	mux.Handle(claimPath, rpc.Post(func(context.Context, claimRequest) (any, error) { <-granted.Done(); return nil, nil }))
-	l, err := net.Listen("tcp", at.Peer())
-	must(t, err)
-	t.Cleanup(func() { l.Close() })
-	go http.Serve(l, mux)
+	at := playFounder(t, func() { <-granted.Done() })
 
 	background(t, initArgs(append(c.Addrs(), at.String())...)...)
 	for _, n := range c.Nodes() {

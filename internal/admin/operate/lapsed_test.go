@@ -45,7 +45,9 @@ func (c cluster) deliverAfterTimeout(path string, give func(context.Context, *ad
 		}
 	}))
 	defer proxy.Close()
-	at := address.Address{Host: "127.0.0.1", ClientPort: 1, PeerPort: 2, HTTPPort: proxy.Listener.Addr().(*net.TCPAddr).Port}
+	at, err := address.Parse(c.Node("n0").Addr)
+	must(c.t, err)
+	at.HTTPPort = proxy.Listener.Addr().(*net.TCPAddr).Port
 	// On a slow machine the client may time out earlier, or turn to another node.
 	for patience := devtest.Context(c.t); len(held) == 0; {
 		must(c.t, patience.Err())
@@ -95,4 +97,16 @@ func TestKnownW63ANodeThatHasNoClockToReadCarriesOutALateCommand(t *testing.T) {
 		err = errors.New("the setting has changed after its command timed out")
 	}
 	knownbug.Expect(t, "W63", err)
+}
+
+func TestAnInitThatHasTimedOutFoundsNoCluster(t *testing.T) {
+	t.Parallel()
+	c := launch(t, devcluster.Config{Nodes: 1})
+	said := c.deliverAfterTimeout("/v1/init", func(ctx context.Context, operator *admin.Client) error {
+		_, err := operator.Init(ctx, admin.InitRequest{Ensembles: 1, Peers: 1, Lease: admin.DefaultLease})
+		return err
+	})
+	if !strings.Contains(said, "its time had run out") {
+		t.Errorf("the late request gives %.200s", said)
+	}
 }

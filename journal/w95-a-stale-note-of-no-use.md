@@ -26,3 +26,13 @@ Like the note, the file needs no sync. Other releases ignore it.
 A later run that has the founder's state directory and no data sees exactly what it sees after an unused trial, so it must do the same in both.
 It takes every founder's having been run that way, within one boot. Only giving up the note closes it, and then every second trial at the same paths needs `--replace`.
 `allegiance.TestKnownW95TheWordOutlastsUseByAProcessThatCannotReachIt` shows it.
+
+## A second look
+
+| Option | Why not |
+|---|---|
+| Also leave a mark of use where every user can write, such as `/dev/shm` | A container has its own, and so can a service. Cleaners and logouts delete such files, so a missing mark would show nothing. |
+| Let the note count only for some seconds after the founder's process has ended | That is a guess, since a script can sell a seat within any such time. A person who deletes a trial takes longer, and would be refused. |
+| Have the process hold the note, so that it ends with it | A trial's nodes are stopped before their directories are deleted, so no note would ever count. |
+
+Nothing was changed.

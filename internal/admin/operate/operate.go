@@ -14,13 +14,14 @@ import (
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 const (
 	// patience is how long a request may find no node, or no root, before it fails.
 	patience = 20 * time.Second
-	// foundingTimeout is how long init waits for the new ensembles to serve.
+	// foundingTimeout is how long init waits for one more of the new ensembles to serve, or to get its peers.
 	foundingTimeout = 2 * time.Minute
 	// recoveryTimeout is how long recover waits to be able to report that it helped.
 	recoveryTimeout = 10 * time.Second
@@ -76,7 +77,7 @@ func (o Operator) create(ctx context.Context, req admin.InitRequest) error {
 
 // awaitFounding returns when every ensemble of a new cluster has a leader and all its peers, and says what the cluster is good for.
 func (o Operator) awaitFounding(ctx context.Context) (*admin.Status, error) {
-	status, err := o.await(ctx, StatusOptions{Wait: foundingTimeout, orClosed: true, whole: true})
+	status, err := followFounding(ctx, o, foundingTimeout)
 	if err != nil {
 		if status != nil {
 			o.printOutages(status)
@@ -88,6 +89,38 @@ func (o Operator) awaitFounding(ctx context.Context) (*admin.Status, error) {
 		o.say("WARNING: the cluster does not survive the loss of a zone. %s", crowding(s))
 	}
 	return status, nil
+}
+
+// followFounding takes as long as the founding does, unless that stands still for giveUp. Only a new best counts
+// as progress, so ensembles that come and go cannot keep it waiting for ever.
+func followFounding(ctx context.Context, o Operator, giveUp time.Duration) (*admin.Status, error) {
+	best, gained := 0, time.Now()
+	for {
+		status, err := o.await(ctx, StatusOptions{Wait: giveUp / 20, orClosed: true, whole: true})
+		if steps := foundingSteps(status); steps > best {
+			best, gained = steps, time.Now()
+		}
+		if err == nil || rpc.Refused(err) || ctx.Err() != nil || time.Since(gained) > giveUp {
+			return status, err
+		}
+	}
+}
+
+// foundingSteps counts one for each ensemble that has a leader, and one more if it is known to have all its peers.
+func foundingSteps(s *admin.Status) int {
+	if s == nil {
+		return 0
+	}
+	led := s.Ensembles.Serving
+	for _, outage := range s.Unavailable {
+		if isClosed(outage) {
+			led += len(outage.Ensembles)
+		}
+	}
+	if s.Survives == nil {
+		return led
+	}
+	return 2*led - s.Survives.Short
 }
 
 // Rebalance plans the moves that even out the cluster and, unless it is a dry run, starts them.

@@ -11,4 +11,13 @@ A longer wait in `init` would have left the ensembles short for those two minute
 
 **The test.** `sim.TestAFounderThatWasLeftOutGetsItsPeersOnceAllAreFounded` catches the planted bug `founder-shunned-after-the-founding`. The audit has not been repeated.
 
-**What remains.** A busy founder can still be blamed, and a founding that itself takes two minutes still fails `init`.
+## A founding that takes over two minutes
+
+`init` still gave up after two minutes, even while ensembles were coming up. Those minutes now count from the last time that more ensembles than ever had a leader, or all their peers.
+`operate.TestInitWaitsForAFoundingThatIsGettingOn` fails without that. The cost is that `init` reports a faulty founder later, by as long as the other ensembles took.
+
+That helps less than we had hoped. Five real nodes founded 4,096 ensembles on a share of one core. At a niceness of 13 they took 34 s. At 15 and above they answered no request for their status within two minutes, and `init` failed as before.
+None of our real runs fell between those, so the gain has been shown only against a mock.
+
+**What remains.** A busy founder can still be blamed, and a founding that shows no progress for two minutes still fails `init`. It looks just like one that waits for a founder which never returns, and to wait for ever would hang every script that meets one of those.
+`operate.TestKnownS84InitGivesUpAFoundingThatStandsStillAndThenEnds` shows it.

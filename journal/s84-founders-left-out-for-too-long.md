@@ -17,7 +17,7 @@ A longer wait in `init` would have left the ensembles short for those two minute
 `operate.TestInitWaitsForAFoundingThatIsGettingOn` fails without that. The cost is that `init` reports a faulty founder later, by as long as the other ensembles took.
 
 That helps less than we had hoped. Five real nodes founded 4,096 ensembles on a share of one core. At a niceness of 13 they took 34 s. At 15 and above they answered no request for their status within two minutes, and `init` failed as before.
-None of our real runs fell between those, so the gain has been shown only against a mock.
+It did help eight real nodes, of which six were paused for 113 s or more. Of their 64 ensembles, 24 were serving at 121 s and all at 129 s. The old `init` failed and the new one succeeded, in one run each.
 
 **What remains.** A busy founder can still be blamed, and a founding that shows no progress for two minutes still fails `init`. It looks just like one that waits for a founder which never returns, and to wait for ever would hang every script that meets one of those.
 `operate.TestKnownS84InitGivesUpAFoundingThatStandsStillAndThenEnds` shows it.

@@ -39,10 +39,7 @@ func (w *world) checkStep(n *node) {
 		if n.meta.Cluster.ResumeAfter > 0 && !slices.Contains(known.excusing, p.Promised) {
 			known.excusing = append(known.excusing, p.Promised)
 		}
-		if p.Mark.Epoch.Boot == n.bootID && known.sealing != p.Mark.Epoch {
-			known.sealing = p.Mark.Epoch
-			w.checkElection(n, l.id)
-		}
+		w.checkElection(n, l.id, p.View)
 		w.checkMark(n, l)
 		w.checkElapsed(n, l)
 		w.checkNewProof(n, l)
@@ -105,10 +102,11 @@ func (w *world) isLeftBehind(n, other *node, l *ledger) bool {
 }
 
 // checkAdoptions runs within a step, at each save. A peer saves a view as it adopts it, so what it has
-// committed by then is all that it has committed under the view before.
+// won or committed by then is all that it has under the view before.
 func (w *world) checkAdoptions(n *node) {
 	for _, l := range w.ledgers {
 		if p, known := n.peer(l.id), &n.peers[l.id+1]; p != nil && p.View.Version != known.active.Version {
+			w.checkElection(n, l.id, known.active)
 			w.checkDurable(n, l, known.active)
 			known.active = p.View
 		}

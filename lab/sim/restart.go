@@ -102,10 +102,14 @@ func (w *world) checkProof(n *node, id quorum.EnsembleID, before, now standing) 
 	}
 }
 
-// checkElection checks the promises on which a peer has begun to seal. Each list needs a proven
-// majority, or all of its peers that are not lost, or else all but one, each with the operator's leave.
-func (w *world) checkElection(leader *node, id quorum.EnsembleID) {
-	v, epoch := leader.peer(id).View, leader.peer(id).Mark.Epoch
+// checkElection checks the promises on which a peer has newly begun to seal, by the view that it had then. Each list
+// needs a proven majority, or all of its peers that are not lost, or else all but one, each with the operator's leave.
+func (w *world) checkElection(leader *node, id quorum.EnsembleID, v quorum.View) {
+	epoch, known := leader.peer(id).Mark.Epoch, &leader.peers[id+1]
+	if epoch.Boot != leader.bootID || epoch == known.sealing {
+		return
+	}
+	known.sealing = epoch
 	absent := func(n *node) bool { return n.peers[id+1].promised.Less(epoch) }
 	awaited := func(n *node) bool { return absent(n) && !n.lost }
 	proven := func(n *node) bool {

@@ -164,9 +164,8 @@ func (c *caller) send(op *commandOp, deadline time.Duration, done func(kv.Outcom
 	req := &kv.Request{Op: op, Slot: slot.Of(op.call.Args[1]), Pass: pass, StartBy: sent.Add(window), Incarnation: n.bootID, Finish: answer}
 	if lag, lost := w.carry(link, requestsLost); !lost {
 		n.later(lag+w.upTo(w.latency), func() {
-			// The last renewal before the deadline may be sent again for a second.
-			if op.of != nil && op.of.hampered && w.now < op.of.deadline+time.Second {
-				w.market.noteRenewal(op.call.Args)
+			if op.of != nil {
+				w.market.noteRenewal(op.call.Args, op.of.excusedUntil())
 			}
 			w.tx.MayPass, w.tx.Arrived, w.tx.Pass = w.chance(0.5), sent, pass
 			if n.core.Read(id, &w.tx, op) {
@@ -188,11 +187,32 @@ type coordination struct {
 	done    func(any, error)
 	dead    bool
 	thawsAt time.Duration
-	// hampered is set once a step has met a faulty link. Only then may it need its marks for longer than settlesWithin.
+	// failedAt is when it died or last froze, and resumedAt when it last got over a mishap.
+	failedAt, resumedAt time.Duration
+	// hampered is set once a step has met a faulty link.
 	hampered bool
 }
 
-func (c *caller) coordinate(args command.Args, timeout time.Duration, done func(any, error)) {
+// excusedUntil returns when the time for freeing its keys begins, at the earliest, if a renewal arrives now.
+// Renewals alone excuse nothing, since a coordinator that gets nowhere must not send them.
+func (co *coordination) excusedUntil() time.Duration {
+	// The last renewal before the deadline may be sent again for a second.
+	if co.hampered && co.w.now < co.deadline+time.Second {
+		return co.w.now
+	}
+	return co.resumedAt
+}
+
+// noteResumption follows the end of a freeze, or of a step's delay.
+func (co *coordination) noteResumption() {
+	w := co.w
+	if co.resumedAt = w.now; co.dead || w.now < co.thawsAt {
+		// The second counts from the failure. A late renewal still starts the leader's wait again, which a long lease lengthens.
+		co.resumedAt = min(w.now, co.failedAt+w.extraLease())
+	}
+}
+
+func (c *caller) coordinate(args command.Args, timeout time.Duration, done func(any, error)) *coordination {
 	w := c.w
 	request, several, err := basket.ParseAny(args)
 	w.require(err == nil, "%q cannot span slots: %v", args, err)
@@ -203,6 +223,7 @@ func (c *caller) coordinate(args command.Args, timeout time.Duration, done func(
 	co := &coordination{caller: c, machine: basket.NewCoordinator(request, seed, timeout), several: several, began: w.now, deadline: w.now + timeout, done: done}
 	co.proceed(co.machine.Start())
 	w.after(basket.RenewEvery, co.renew)
+	return co
 }
 
 func (co *coordination) renew() {
@@ -253,9 +274,18 @@ func (co *coordination) suffer(step basket.Step) (late time.Duration) {
 	// The longest outlasts an attempt's ticket, and with it the record of its abort.
 	lasts := pick(w.rand, w.while(), w.while(), w.upTo(2*time.Second), w.upTo(2*time.Second), w.upTo(15*time.Second))
 	w.note(nil, string(what)+" at "+string(step.Args[0]), string(step.Args[1]), lasts)
+	return co.befall(what, lasts)
+}
+
+func (co *coordination) befall(what mishap, lasts time.Duration) (late time.Duration) {
+	w := co.w
+	if what != dies {
+		w.after(lasts, co.noteResumption)
+	}
 	if what == sendsLate {
 		return lasts
 	}
+	co.failedAt = w.now
 	if co.dead, co.thawsAt = what == dies, w.now+lasts; what != freezes {
 		co.end(nil, client.ErrCancelled)
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -209,22 +208,27 @@ func (m *market) demandSettling(allowed time.Duration) {
 	m.markedSince = marked
 }
 
-// noteRenewal starts the time of a renewal's part afresh.
-func (m *market) noteRenewal(args [][]byte) {
+// noteRenewal counts the time of a renewal's part from no sooner than the given one.
+func (m *market) noteRenewal(args [][]byte, from time.Duration) {
 	if m == nil || string(args[0]) != basket.CheckCommand {
 		return
 	}
 	r := codec.NewReader(args[2])
 	part := basket.ReadPart(&r)
-	if errand, _ := part.Errand(); errand == basket.Renew {
-		maps.DeleteFunc(m.markedSince, func(name string, _ time.Duration) bool { return strings.HasSuffix(name, string(part.Name())) })
+	errand, _ := part.Errand()
+	for name, since := range m.markedSince {
+		if errand == basket.Renew && strings.HasSuffix(name, string(part.Name())) {
+			m.markedSince[name] = max(since, from)
+		}
 	}
 }
 
 // settlesWithin is the second in which abandoned marks must go, and more where leases are long or messages slow.
-func (w *world) settlesWithin() time.Duration {
+func (w *world) settlesWithin() time.Duration { return time.Second + w.extraLease() + w.roundTrips(3) }
+
+func (w *world) extraLease() time.Duration {
 	const defaultLease = 350 * time.Millisecond
-	return time.Second + max(w.lease-defaultLease, 0) + w.roundTrips(3)
+	return max(w.lease-defaultLease, 0)
 }
 
 func (w *world) unmarked() bool {

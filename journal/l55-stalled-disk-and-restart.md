@@ -30,7 +30,24 @@ One was another bug (seed 199822099). A heartbeat carries its node's mileage, so
 
 In the other two (199791509 and 199811518) a node saved nothing for seconds, because its disk or its Core was stuck, and then its machine rebooted. That cannot be fixed, so the check was wrong to forbid it. It had allowed a second whenever the new leader had restarted. It now allows that second, and the time for which the disk was behind, but only for a node that could not use its waypoint, and that leads or had data which the new leader lacked. A plain restart gets nothing.
 
-Seed 281265641 is open, and could be fixed. A follower restarted, and so forgot its leader's clock. It then took two writes that had queued for 3.5 s. The old leader fetched that state at its next election, and took the follower's reading with it. Its own clock had stamped those writes, and would have lost nothing.
+## Queued writes and a restart
+
+In seed 281265641 a follower restarted, and so forgot its leader's clock, which only a seal brings. It then took two writes that had queued for 3.5 s. The next election chose that state, and its reading with it.
+
+The mistake was to save a reading that was known to be old, and to rely on memory to improve it before a promise. So a restart *after* a queued write or seal lost as much, which no seed had found. Now a follower takes writes only from a leader that has sealed it in this boot, and it improves each reading as it takes it. No format changes.
+
+| Option | Verdict |
+|---|---|
+| An old leader that stands again keeps its own clock. | Not built. It cures that seed, but nothing once the leader has died. |
+| Save the leader's clock with the mark. | Not built. It needs a new format, and the heartbeat is forgotten too. |
+| Refuse such a write only if a heartbeat has been heard. | Not built. When a cut ends, the writes may be handled before the heartbeats. |
+| **A seal before any write, and the heartbeat's reading at once** | Chosen. To the leader, a refused write is a lost one. |
+
+The first version failed `TestStartedNodeWaitsOutItsOldSupport`. There a restarted follower gets its leader's writes but no heartbeats. It now needed a repair, and asked for none from a node that seemed down. So a follower now answers a seal with a pull even then. The test is unchanged.
+
+`TestAQueuedMessageMakesAHoldNoLaterThoughTheFollowersRestart` has the three orders. Its holds were 2.7 to 3.0 s late, and are now under 0.1 s late. COST
+
+A follower can go only by the heartbeats that it has taken in. If those had queued too, and it restarts before the next message from its leader, that time is still lost.
 
 ## What no design can fix
 

@@ -12,4 +12,12 @@ Time in which a learner comes to hold more keys than ever is now given back, if 
 One right node held no peers, and nobody had yet drawn it as a contact: it got no question, where each of the others got over 150. No promise says how soon the time is found, so the script now waits for that before the cut, and checks all the rest as before.
 Making each node's first contact its successor in the roster would close that gap by construction. We have not tried it.
 
-**A fourth is open** (seed 281206468). A peer won an election under a learning view, whose quorum was itself, and adopted the joint view later in that step. The check runs after the step, and judges by the joint view. Accepting either view would loosen it, so it needs the view at the win.
+## Two more, from 100,000 fresh seeds
+
+**An election judged by a later view** (seed 281206468). A peer won under a learning view, whose quorum was itself, and adopted the joint view later in that step. A stack trace at the win confirmed the order: a step first handles what the node has sent to itself, and only then the message that began it.
+The protocol is right. The joint view needs a majority of the old list too, so the two quorums meet, and the winner commits nothing more without both lists. Accepting either view would have loosened the check. It now also runs at each adoption, with the view before, and so sees the view at the win.
+`TestAPeerThatWinsAndThenAdoptsAJointViewNeedsTheNewList` fails with the old check.
+
+**A coordinator that woke in time** (seed 281261653, "keys are not freed"). The lease was 1 s, and so was the leader's patience with marks. A coordinator froze for 0.94 s, woke, had a prepare answered and renewed its marks once. Its last prepare was still held up, so the marks were due to go a second later.
+The promise is for a coordinator that fails, and the check counted from the first mark. It now counts from the end of the last freeze or delay, if a renewal has followed that. For a coordinator that is dead or frozen by then, it counts from that failure.
+Starting the time at every renewal would have hidden [a real bug](one-order-of-waiting.md), in which a request that got nowhere went on renewing. `TestACoordinatorThatWakesInTimeKeepsItsMarksUntilItStopsAgain` fails with the old check.

@@ -222,9 +222,10 @@ func New(cfg Config, image *Image) (*Core, error) {
 
 // Tick does whatever is due.
 func (c *Core) Tick() {
+	beliefs := c.pulse.collect()
 	c.begin()
 	env := &c.env
-	changed := c.pulse.listen()
+	changed := c.pulse.listen(beliefs)
 	c.Odometer.tick()
 	c.tickWitness()
 	c.monitor.tick()

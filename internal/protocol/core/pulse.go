@@ -29,10 +29,14 @@ func newPulse(c *Core, period time.Duration) pulse {
 // Heart returns the node's other state machine, which the driver must run too. Any goroutine may call it.
 func (c *Core) Heart() *Heart { return c.pulse.heart }
 
-// listen takes in what the Heart has heard, and reports whether any neighbour has changed.
-func (p *pulse) listen() (changed bool) {
+// collect fetches what the Heart has heard. It must come before the step reads its clock: the Heart runs on,
+// and a heartbeat that seemed to have come sooner than it did would end holds early.
+func (p *pulse) collect() *lease.Snapshot { return p.heart.desk.collect(&p.tray) }
+
+// listen takes in what has been collected, and reports whether any neighbour has changed.
+func (p *pulse) listen(beliefs *lease.Snapshot) (changed bool) {
 	c := p.core
-	changed = c.env.Leases.Adopt(p.heart.desk.collect(&p.tray))
+	changed = c.env.Leases.Adopt(beliefs)
 	for _, n := range p.tray.notes {
 		c.env.NoteHeadroom(n.from, n.Short, n.Headroom, n.Sharers)
 		c.env.Budgets.NoteFill(n.from, n.Replies, n.Hoard)

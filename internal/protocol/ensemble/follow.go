@@ -24,9 +24,8 @@ type following struct {
 	// released is the last leader to have given up its epoch.
 	released quorum.Epoch
 	// heir is the peer that the released leader named.
-	heir   quorum.NodeID
-	turns  succession.Turns
-	sealer sealer
+	heir  quorum.NodeID
+	turns succession.Turns
 
 	// rumour is the highest epoch that others say has led. Until rumourUntil, somebody who
 	// can hear that leader has vouched for it.
@@ -140,7 +139,7 @@ func (f *following) onPrepare(from quorum.NodeID, m *Message) {
 	}
 	p.promise(m.Epoch)
 	f.court()
-	f.makeUpForQueues()
+	f.raiseClock(p.sealer.freshened(p, p.Clock)) // The next leader may take this reading.
 	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary(), Excuses: p.env.excuses()})
 }
 
@@ -218,6 +217,7 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 		p.raiseClock(m.clock(p.env))
 	}
 	p.sealer = sealer{m.Epoch, m.LeadersClock}
+	p.raiseClock(p.sealer.freshened(p, p.Clock))
 	p.urgedSince, p.gaveWay = 0, false
 	if m.Vouch == p.env.Boot {
 		p.setProven(true)

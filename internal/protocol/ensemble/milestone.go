@@ -18,7 +18,7 @@ type Milestone struct {
 // Milestones has the last that was heard from each neighbour.
 type Milestones struct{ of map[quorum.NodeID]Milestone }
 
-// Note takes in the milestone of a heartbeat.
+// Note takes in the milestone of a heartbeat, which must have arrived before the step in hand read its clock.
 func (ms *Milestones) Note(from quorum.NodeID, m Milestone) {
 	if ms.of == nil {
 		ms.of = map[quorum.NodeID]Milestone{}
@@ -27,19 +27,21 @@ func (ms *Milestones) Note(from quorum.NodeID, m Milestone) {
 }
 
 // sealer is the last leader whose seal a peer has accepted in this boot, and that leader's own Clock.
+// The peer takes no other's writes, since it could not tell how long they had queued.
 type sealer struct {
 	epoch quorum.Epoch
 	clock elapsed.Clock
 }
 
-// makeUpForQueues precedes a promise, whose reading the next leader may take. The heartbeat counts as if it had
-// only just come, so it is as safe as a late seal: if it left before this peer's last write, its reading is the lower.
-func (f *following) makeUpForQueues() {
-	p, leader := f.peer, f.sealer.epoch
+// freshened returns a copy of the clock of the leader that made this peer's mark, or a better one from that leader's last
+// heartbeat. The heartbeat counts as if it had only just come, so it is as safe as a late seal: if it left before a write, its reading is the lower.
+func (s *sealer) freshened(p *Peer, copied elapsed.Clock) elapsed.Clock {
+	env, leader := p.env, s.epoch
 	// Another boot may have another disk, and so any mileage.
-	if heard := p.env.Milestones.of[leader.Node]; !leader.IsZero() && leader == p.Mark.Epoch && heard.Boot == leader.Boot {
-		f.raiseClock(elapsed.Copy(f.sealer.clock.At(heard.Mileage), p.env.Mileage))
+	if heard := env.Milestones.of[leader.Node]; !leader.IsZero() && leader == p.Mark.Epoch && heard.Boot == leader.Boot {
+		return elapsed.Higher(copied, elapsed.Copy(s.clock.At(heard.Mileage), env.Mileage))
 	}
+	return copied
 }
 
 // raiseClock takes a copy of the clock of the leader that made this peer's mark, if that copy has lost less time.

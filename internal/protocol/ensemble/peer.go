@@ -53,6 +53,7 @@ type Peer struct {
 	rule          quorum.Rule // of View
 	copier
 	binding
+	sealer sealer
 	absence
 	Watchdog Watchdog
 	Durable

@@ -297,7 +297,9 @@ func (c *copier) tickRepair() mono.Time {
 	}
 	// The repair keeps its place, and goes on when a source next speaks.
 	outbid := !r.epoch.IsZero() && r.epoch != p.Promised
-	sourceIsGone := outbid || !env.neighbour(r.source).Up || env.Now >= r.heardAt.Add(env.repairPatience())
+	// A seal is answered even if its leader's heartbeats are not heard, as a write is.
+	sourceIsUp := env.neighbour(r.source).Up || r.ask == Pull && r.heardAt == env.Now
+	sourceIsGone := outbid || !sourceIsUp || env.Now >= r.heardAt.Add(env.repairPatience())
 	campaignIsOver := r.ask == Fetch && !p.holds(r.epoch)
 	if sourceIsGone || campaignIsOver {
 		return mono.Never

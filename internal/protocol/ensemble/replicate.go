@@ -127,7 +127,7 @@ func (p *Peer) onWrite(m *WriteMessage) {
 	}
 	// A damaged write counts as lost. Applied, it would give this peer the leader's mark without its keys.
 	damaged := !sitsOut && p.Mark == Mark{m.Epoch, m.Seq - 1} && !p.Keys.Agrees(&m.Write)
-	if sitsOut || damaged || p.Mark.Epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
+	if sitsOut || damaged || p.Mark.Epoch != m.Epoch || p.sealer.epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
 		if p.repairsFrom(m.Epoch) {
 			p.draftWrite(m)
 		} else {
@@ -137,7 +137,7 @@ func (p *Peer) onWrite(m *WriteMessage) {
 	}
 	p.follow(m.Epoch)
 	if m.Seq == p.Mark.Seq+1 {
-		m.applyTo(p, elapsed.Copy(m.Elapsed, p.env.Mileage))
+		m.applyTo(p, p.sealer.freshened(p, elapsed.Copy(m.Elapsed, p.env.Mileage)))
 	}
 	if p.repair != nil {
 		// The write came after the seal that described it, and no other seal may follow.

@@ -3,7 +3,7 @@ package main
 // Watches and waits.
 var watchBugs = []mutant{
 	{"watch-claim-before-pool", "a subscriber gets a basket's claim without its pool's new version",
-		[]edit{{"protocol/kv", "ps.basis.Next, m.takes()", "ps.basis.Next, false"}}},
+		[]edit{{"protocol/kv", "m.takes() && m.intent.Version == version", "false"}}},
 	{"watch-uncommitted", "subscribers are sent writes that are not committed yet",
 		[]edit{{"protocol/ensemble", "l.feed.Commit(l.committed)", "l.feed.Commit(l.committed + 1)"}}},
 	{"watch-snapshot-too-soon", "a snapshot that holds uncommitted writes passes for the committed state",
@@ -33,7 +33,7 @@ var watchBugs = []mutant{
 	{"watch-waits-for-later-marks", "a write is withheld until no watched key at all is marked",
 		[]edit{{"protocol/watch", "b.writes[0].doubts == 0", "len(b.doubts) == 0"}}},
 	{"watch-places-at-the-prepare", "a request that was never placed is sent before writes that may have come first",
-		[]edit{{"protocol/kv", "ds.addPart(change, keys, old != nil)", "ds.addPart(change, keys, true)"}}},
+		[]edit{{"protocol/kv", "ds.addPart(change, keys, old != nil && old.began < seq)", "ds.addPart(change, keys, true)"}}},
 	{"watch-places-at-the-apply", "a request that was never placed is sent after writes that may have followed it",
 		[]edit{{"protocol/watch", "k.from.until = k.place.seq", ""}}},
 	{"watch-ends-a-marked-key-late", "subscribers see a hold end without its marked key",

@@ -45,7 +45,7 @@ The mistake was to save a reading that was known to be old, and to rely on memor
 
 The first version failed `TestStartedNodeWaitsOutItsOldSupport`. There a restarted follower gets its leader's writes but no heartbeats. It now needed a repair, and asked for none from a node that seemed down. So a follower now answers a seal with a pull even then. The test is unchanged.
 
-`TestAQueuedMessageMakesAHoldNoLaterThoughTheFollowersRestart` has the three orders. Its holds were 2.7 to 3.0 s late, and are now under 0.1 s late. COST
+`TestAQueuedMessageMakesAHoldNoLaterThoughTheFollowersRestart` has the three orders. Its holds were 2.7 to 3.0 s late, and are now under 0.1 s late. Each write costs a follower one more look-up in a map. In nine runs each, taken in turn on a busy machine, `core.BenchmarkWrite` took 7.3 to 11.0 µs before and 8.4 to 14.1 µs after, with medians of 9.6 and 9.4.
 
 A follower can go only by the heartbeats that it has taken in. If those had queued too, and it restarts before the next message from its leader, that time is still lost.
 

@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // follower is a node that leads nothing.
@@ -146,5 +147,36 @@ func TestAReadOnlyUsersScriptIsForwardedWithoutAnAnnouncement(t *testing.T) {
 	})
 	if announcement.hasSeen() {
 		t.Error("the script was announced")
+	}
+}
+
+// Each is larger than a client's request may be, in bytes or in arguments.
+func TestANodeForwardsAnyTransactionThatItCanQueue(t *testing.T) {
+	t.Parallel()
+	_, near := startFollower(t, startNode(t, listenAnywhere(t), nil), "", nil)
+	for count, queued := range map[int][]string{
+		15:   {"SET", "seat", strings.Repeat("x", 1<<20)},
+		4000: {"BITFIELD", "bits", "SET", "u8", "0", "1", "SET", "u8", "8", "2"},
+	} {
+		var reply string
+		await(t, "the transaction has not run out of time", func() bool {
+			c := callNode(t, near)
+			defer c.Close()
+			c.send("HELLO 3 SETNAME keeps-watch", "WATCH "+queued[1], "MULTI")
+			request := wire.Encode(false, func(out *wire.Output) {
+				out.Array(len(queued))
+				for _, arg := range queued {
+					out.Text(arg)
+				}
+			})
+			go c.Write(append(bytes.Repeat(request, count), "EXEC\r\n"...))
+			for range 3 + count + 1 {
+				reply = c.reply()
+			}
+			return strings.HasPrefix(reply, "[") || strings.HasPrefix(reply, "ERR")
+		})
+		if strings.Contains(reply, "ERR") {
+			t.Errorf("%d commands of %s get %.100s", count, queued[0], reply)
+		}
 	}
 }

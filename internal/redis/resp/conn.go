@@ -123,6 +123,14 @@ type session struct {
 	guard    guard
 }
 
+// limitsOf returns those of a request, once the client has logged in.
+func limitsOf(c *conn) wire.Limits {
+	if c.smart && c.server.isNode() {
+		return wire.OnwardLimits
+	}
+	return memberLimits
+}
+
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c := &conn{server: s, socket: socket}
 	c.inbox = inbox{conn: c, input: make([]byte, 0, idleInput)}

@@ -325,7 +325,7 @@ func (g *forwarder) lineUp(f *Forwarded) (room bool) {
 	g.filling = nil
 	g.unsentCost += f.request.cost
 	room = g.conn.keepPlace(&f.request)
-	if f.tooLarge() {
+	if !g.conn.server.isNode() && f.tooLarge() {
 		f.Fail(errForwardSize)
 	} else {
 		g.unsent = append(g.unsent, f)

@@ -58,7 +58,7 @@ func (in *inbox) read() *wire.Error {
 	c.countReading(in, c.arrived)
 	size, full := cap(in.input), len(in.input) == cap(in.input)
 	if full || in.filled && size < busyInput {
-		size = min(2*size, memberLimits.Bytes+idleInput)
+		size = min(2*size, limitsOf(c).Bytes+idleInput)
 		var refusal *wire.Error
 		if !in.paceInput(size) {
 			refusal = errNoTime
@@ -150,7 +150,7 @@ func (in *inbox) readRest(n int) (_ int, closed bool) {
 // Closing the connection would make stock clients send again the writes that came before it.
 func (in *inbox) refuseUnread(err *wire.Error) {
 	c := in.conn
-	args, abandoned := in.parser.Abandon(in.input, memberLimits)
+	args, abandoned := in.parser.Abandon(in.input, limitsOf(c))
 	if !abandoned {
 		c.evict()
 		return

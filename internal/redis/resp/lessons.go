@@ -24,6 +24,7 @@ const (
 	lessonAfter = 5 * time.Second
 	// A client that has had mostLessons does not learn.
 	mostLessons = 64
+	bulkyCost   = 3 << 20
 )
 
 var errLessonEnding = wire.Errorf(wire.TryAgain, "a command of this slot has just been redirected, and this one must not overtake it")
@@ -124,12 +125,14 @@ func (all *lessons) isDue(c *conn, routes *meta.Routes, at int, first bool) bool
 	}
 	lasted, onceOwn := c.server.tenures.of(routes, at, now)
 	switch {
-	case mayBeTooLargeToForward(c):
+	case isBulky(c):
 		return true
+	case c.server.tenures.isNewcomer(routes, at, now) && (!c.local.staysOn(at) || lasted >= settledAfter):
+		return true // The client would not look there for the keys that it writes. A pipeline that has begun gets time to end.
 	case c.local.steering.forwarding.Load() > 0:
 		return false // With a new map, the client's next commands could overtake those.
-	case c.server.tenures.isNewcomer(routes, at, now) && !c.local.staysOn(at):
-		return true // The client would not look there for the keys that it writes.
+	case c.server.tenures.wasIdle(routes, at, now) && !c.local.steering.hasOverlapped.Load():
+		return true // Few maps lack that leader, but this client has no order to lose.
 	case !c.call.Spec.Writes && !c.inMulti():
 		return first || lasted >= settledAfter // A new connection's first read may be asking who leads.
 	case all.readsAhead && lasted >= settledAfter:
@@ -139,13 +142,13 @@ func (all *lessons) isDue(c *conn, routes *meta.Routes, at int, first bool) bool
 	return onceOwn && lasted >= lessonAfter || now.Sub(all.since) >= lessonAfter
 }
 
-// mayBeTooLargeToForward is about the call in hand, together with any transaction that it joins. Their cost is far more than their framing.
-func mayBeTooLargeToForward(c *conn) bool {
+// isBulky reports whether the call in hand, together with any transaction that it joins, should not take memory and time at two nodes.
+func isBulky(c *conn) bool {
 	cost := c.call.Cost()
 	if c.inMulti() {
 		cost += c.multi.cost
 	}
-	return cost > wire.WrappedLimits.Bytes/3 // Too many arguments also cost more than this.
+	return cost > bulkyCost
 }
 
 func (all *lessons) haveRoom(c *conn, routes *meta.Routes) bool {

@@ -166,24 +166,45 @@ func TestALeaderIsANewcomerOnlyIfMapsMayLackIt(t *testing.T) {
 	}
 }
 
-// The client's map has only this node. Its commands overlap, so a redirect could change their order.
-func TestKnownW90ABusyClientWithAnOldMapDoesNotCountAKeyThatItHasJustWritten(t *testing.T) {
+// The client's map has only this node, and it always has a forwarded command under way.
+func TestABusyClientIsRedirectedToALeaderThatHasRestarted(t *testing.T) {
+	t.Parallel()
 	f := start(t, Config{})
+	f.node.giveAway(0)
 	f.node.giveAway(3)
-	c := f.dial()
+	scattered, hot := f.dial(), f.dial()
 	f.onward.stall(true)
-	c.send("SET a 1")
+	scattered.send("SET b 1")
+	f.expectForwarded("SET b 1")
+	hot.send("SET a 1")
 	f.expectForwarded("SET a 1")
 	f.restartOther()
-	c.send("SET a 2", "DBSIZE")
-	f.expectForwarded("SET a 2")
+	scattered.send("SET a 2")
+	f.awaitTenure(settledAfter)
+	hot.send("SET a 3", "SET c 1")
+	f.await("the node has read all of that", func() (read bool) {
+		f.node.with(func() { read = f.node.seq > 0 })
+		return read
+	})
 	f.onward.stall(false)
-	c.expect("forwarded", "forwarded")
-	var wrong error
-	if c.reply() == "0" {
-		wrong = errors.New("the writes were forwarded, no redirect corrected the map, and the count leaves the key out")
-	}
-	knownbug.Expect(t, "W90", wrong)
+	scattered.expect("forwarded", "MOVED...")
+	hot.expect("forwarded", "MOVED...", "OK")
+}
+
+// A client may have loaded its map in the moment for which the other node led nothing.
+func TestOnlyAClientThatAwaitsItsRepliesIsRedirectedAtOnceToALeaderThatWasBrieflyIdle(t *testing.T) {
+	f := start(t, Config{})
+	leading, awaits, pipelines := f.node.Routes(), f.dial(), f.dial()
+	f.node.giveAway(3)
+	f.awaitTenure(0)
+	f.node.with(func() { f.node.routes = leading })
+	f.awaitTenure(0)
+	awaits.script("SET a 1 => OK")
+	pipelines.send("SET a 2", "SET a 3")
+	pipelines.expect("OK", "OK")
+	f.node.giveAway(3)
+	awaits.script("SET a 4 => MOVED...")
+	pipelines.script("SET a 5 => forwarded")
 }
 
 // queueTooMuch opens a transaction that does not fit in one request, and returns the last reply.
@@ -196,7 +217,7 @@ func (c *testClient) queueTooMuch() (last string) {
 	return last
 }
 
-func TestATransactionThatIsTooLargeToForwardIsRedirected(t *testing.T) {
+func TestABulkyTransactionIsRedirected(t *testing.T) {
 	f := start(t, Config{})
 	f.node.giveAway(3)
 	c := f.dial()
@@ -204,18 +225,4 @@ func TestATransactionThatIsTooLargeToForwardIsRedirected(t *testing.T) {
 		t.Errorf("the last command gets %q", last)
 	}
 	c.script("EXEC => EXECABORT...")
-}
-
-func TestKnownR71ALargeWatchedTransactionFailsAtANodeThatDoesNotLead(t *testing.T) {
-	f := start(t, Config{})
-	f.node.giveAway(3)
-	c := f.dial().watcher()
-	c.script("WATCH a => OK")
-	c.queueTooMuch()
-	c.send("EXEC")
-	var refused error
-	if reply := c.reply(); strings.Contains(reply, "too large") {
-		refused = errors.New(reply)
-	}
-	knownbug.Expect(t, "R71", refused)
 }

@@ -117,7 +117,7 @@ func (a *lookahead) free() {
 // parseAhead fills a with the requests that come before any error, and returns their size.
 func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error) {
 	a.reset()
-	limits, most := memberLimits, aheadRequests
+	limits, most := limitsOf(c), aheadRequests
 	if c.role == auth.None {
 		limits, most = strangerLimits, 1 // It may be AUTH, which changes the limits.
 	}

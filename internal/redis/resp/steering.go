@@ -41,6 +41,8 @@ type steering struct {
 	bouncing atomic.Int32
 	// forwarding is the sum of the stays' forwarded.
 	forwarding atomic.Int32
+	// hasOverlapped is set for good once a slot has had two unfinished requests.
+	hasOverlapped atomic.Bool
 
 	mu    sync.Mutex
 	stays map[int]stay
@@ -207,7 +209,10 @@ func (g *steering) join(s *submitted) {
 	const keptStays = 8
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	st := g.stays[s.Slot]
+	st, overlaps := g.stays[s.Slot]
+	if overlaps {
+		g.hasOverlapped.Store(true)
+	}
 	if s.forwarded == nil {
 		st.local++
 	} else {
@@ -314,8 +319,6 @@ func (g *steering) forwardRerouted(c *conn) {
 				f.Fail(failures[kv.NoQuorum])
 			case ended:
 				f.Fail(failures[kv.Electing])
-			case f.tooLarge():
-				f.Fail(errForwardSize)
 			default:
 				commands = append(commands, f)
 			}

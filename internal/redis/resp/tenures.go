@@ -29,11 +29,13 @@ type tenure struct {
 
 // presence is a node's in the maps, which list only those that lead. The zero presence has long been missing.
 type presence struct {
-	leads bool
+	leads, hasLed bool
 	// boot is the one in which it last led, or zero if that is not known.
 	boot quorum.Boot
 	// left is when it last led, or zero if it has been down since. returned is when it last stopped being missing.
 	left, returned time.Time
+	// resumed is when it last ended a time in which it led nothing.
+	resumed time.Time
 }
 
 // missing reports whether clients are likely to have loaded a map without the node, which has the given boot now.
@@ -71,7 +73,10 @@ func (all *tenures) observe(routes *meta.Routes, self quorum.NodeID, now time.Ti
 		case p.leads:
 			p.left = now
 		}
-		p.leads, p.boot = leads, cmp.Or(routes.Boots[node.ID], p.boot)
+		if leads && !p.leads && p.hasLed {
+			p.resumed = now
+		}
+		p.leads, p.hasLed, p.boot = leads, p.hasLed || leads, cmp.Or(routes.Boots[node.ID], p.boot)
 		next.byNode[node.ID] = p
 	}
 	all.latest.Store(next)
@@ -87,12 +92,25 @@ func (all *tenures) of(routes *meta.Routes, at int, now time.Time) (lasted time.
 	return 0, false
 }
 
-// isNewcomer reports whether a slot's leader has lately been missing. That outlasts the wait for an ordinary lesson.
+// lately outlasts the wait for an ordinary lesson.
+const lately = 2 * lessonAfter
+
+// isNewcomer reports whether a slot's leader has lately been missing.
 func (all *tenures) isNewcomer(routes *meta.Routes, at int, now time.Time) bool {
 	known, leader := all.latest.Load(), routeOf(routes, at).Node
 	if known == nil {
 		return false
 	}
 	p := known.byNode[leader]
-	return p.missing(routes.Boots[leader], now) || now.Sub(p.returned) < 2*lessonAfter
+	return p.missing(routes.Boots[leader], now) || now.Sub(p.returned) < lately
+}
+
+// wasIdle reports whether a slot's leader has lately led nothing, however briefly.
+func (all *tenures) wasIdle(routes *meta.Routes, at int, now time.Time) bool {
+	known := all.latest.Load()
+	if known == nil {
+		return false
+	}
+	p := known.byNode[routeOf(routes, at).Node]
+	return p.hasLed && !p.leads || now.Sub(p.resumed) < lately
 }

@@ -8,9 +8,6 @@ import (
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// maxTransaction bounds the cost of what one connection has watched and queued.
-const maxTransaction = 16 << 20
-
 var (
 	errAborted = wire.Errorf(wire.ExecAbort, "Transaction discarded because of previous errors.")
 	errTooLong = wire.Errorf(wire.Err, "the transaction is too large")
@@ -95,7 +92,7 @@ func (t *transaction) makeRoom(call *command.Call) *wire.Error {
 	}
 	cost := t.cost + call.Cost()
 	keys := t.keys + max(call.KeyCount(), 1)
-	if cost > maxTransaction || keys > command.MaxKeys {
+	if cost > wire.MaxTransaction || keys > command.MaxKeys {
 		return errTooLong
 	}
 	// If every call went to the ledger, a crowd of long transactions would keep everybody waiting for its lock.

@@ -414,6 +414,7 @@ func (c *campaign) win(chosen Mark) {
 	p.campaign = nil
 	p.endRepair()
 	p.setMark(Mark{c.epoch, max(chosen.Seq, kv.FirstSeq(p.View.Generation))}, c.clockOf(chosen))
+	p.erased.inherit(chosen, p.Mark)
 	p.lead = newLeadership(p, c)
 	p.lead.underNewView()
 }

@@ -137,7 +137,7 @@ type unversioned struct {
 }
 
 func newLeadership(p *Peer, c *campaign) *leadership {
-	l := &leadership{peer: p, epoch: c.epoch, unversioned: unversioned{erasures: new(kv.Erasures)}, worriedAt: p.env.Now}
+	l := &leadership{peer: p, epoch: c.epoch, unversioned: unversioned{erasures: p.erased.all()}, worriedAt: p.env.Now}
 	l.inherited, l.followers = c.inherited, l.nearFollowers[:0]
 	for id, b := range c.ballots {
 		l.promisers.note(id, b.mark, b.proven)
@@ -154,9 +154,6 @@ func newLeadership(p *Peer, c *campaign) *leadership {
 		l.standInSince = p.env.Now
 	}
 	l.lastArrival, l.lastErasure, l.lastResize = p.env.Now, p.Mark.Seq, p.Mark.Seq
-	for i := range l.erasures {
-		l.erasures[i] = p.Mark.Seq
-	}
 	// A boot that promised before the confirmations cannot have helped a later epoch and
 	// forgotten it, so the seal may prove it.
 	for _, id := range p.members {
@@ -275,6 +272,7 @@ func (l *leadership) replicate(changes []kv.Entry) {
 	p.draftAlong(changes...)
 	m.Write.Make(&p.Keys, changes)
 	m.save(p, p.Clock)
+	p.erased.upTo = p.Mark
 	if watched {
 		l.feed.Applied(&p.Keys, horizonBefore, l.expiry.horizon, env.Now)
 	}

@@ -55,6 +55,7 @@ type Peer struct {
 	binding
 	absence
 	Watchdog Watchdog
+	erased   erased
 	Durable
 
 	underView

@@ -33,6 +33,8 @@ type Basis struct {
 	Replaced []Entry
 	// Next is the seq that the transaction's write will get.
 	Next Seq
+	// Committed is the last seq that is.
+	Committed Seq
 	// Now is what the leader's clocks show.
 	Now Times
 	// Horizon is the one in Keys, and CommittedHorizon the last that is committed.
@@ -217,7 +219,7 @@ func (tx *Txn) stamp(key []byte, l *line) Seq {
 		return e.Version
 	}
 	// A key that has ended is deleted now, or the sweep that deletes it would change its stamp.
-	const absent = 1 << 63
+	const absent = absentStamp
 	if e, stored := tx.basis.get(key, hashAmong(tx.Hints, key)); stored && tx.find(key) < 0 {
 		if e.Expiry != 0 {
 			tx.change(Entry{Key: key})

@@ -30,7 +30,7 @@ func NewWatch(keys Args) *Watch {
 func (w *Watch) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 	w.epoch = tx.Epoch()
 	for i, key := range w.keys {
-		w.stamps[i] = tx.Stamp(key)
+		w.stamps[i] = tx.Watch(key)
 	}
 	out.OK()
 	return nil
@@ -44,7 +44,7 @@ const stampBytes = 8
 func stamp(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	var stamps []byte
 	for _, key := range args[1:] {
-		stamps = binary.BigEndian.AppendUint64(stamps, uint64(tx.Stamp(key)))
+		stamps = binary.BigEndian.AppendUint64(stamps, uint64(tx.Watch(key)))
 	}
 	out.Bulk(stamps)
 	return nil
@@ -84,7 +84,7 @@ func Intact(watches []*Watch, tx *kv.Txn) bool {
 			return false
 		}
 		for i, key := range w.keys {
-			if tx.Stamp(key) != w.stamps[i] {
+			if !tx.Untouched(key, w.stamps[i]) {
 				return false
 			}
 		}

@@ -365,3 +365,9 @@ func TestKnownA16GuessesFromEverNewAddressesKeepAFirstLoginOut(t *testing.T) {
 	}
 	knownbug.Expect(t, "A16", failure)
 }
+
+func TestAFlushThatNeverBeganSaysThatNothingWasDeleted(t *testing.T) {
+	t.Parallel()
+	g := startGateway(t, Config{Addrs: []string{listenAnywhere(t).Addr().String()}})
+	call(t, g).script("CLIENT SETINFO LIB-NAME go-redis => OK\nFLUSHALL => NOTAPPLIED...")
+}

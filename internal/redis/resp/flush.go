@@ -40,10 +40,6 @@ func serveFlush(c *conn, args command.Args) *wire.Error {
 	}
 	c.settle()
 	err := c.executor.flushAll()
-	if err != nil && err.Code != wire.Err {
-		// The other codes would say that nothing has changed, or that nothing more will.
-		return wire.Errorf(wire.Err, "only some keys may have been deleted, so send it again: %s", err.Text)
-	}
 	return confirm(c.out, err)
 }
 
@@ -63,7 +59,10 @@ func (step FlushStep) empty(ensembles []int) *wire.Error {
 	// The second pass is for the pools that the first has met before their claims.
 	for range 2 {
 		for some := range slices.Chunk(ensembles, flushesAtOnce) {
-			if err := step.pass(some); err != nil {
+			if err := step.pass(some); err != nil && err.Code != wire.Err {
+				// The other codes would say that nothing has changed, or that nothing more will.
+				return wire.Errorf(wire.Err, "only some keys may have been deleted, so send it again: %s", err.Text)
+			} else if err != nil {
 				return err
 			}
 		}

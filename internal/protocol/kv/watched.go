@@ -1,0 +1,30 @@
+package kv
+
+// A watch may end at another leader than it began at, which may date an absent key's last delete less exactly. So the stamp of
+// such a key names a write as of which it was absent, and any leader that knows of no later delete accepts it.
+
+// absentStamp is set in the Stamp of an absent key, and the rest of that is a seq. A pool's may have it too.
+const absentStamp = 1 << 63
+
+// Watch returns the stamp that Untouched takes.
+func (tx *Txn) Watch(key []byte) Seq {
+	stamp := tx.Stamp(key)
+	if tx.showsAbsent(key, stamp) {
+		return max(stamp, absentStamp|tx.basis.Committed)
+	}
+	return stamp
+}
+
+// Untouched is false if the key has been written since Watch or Stamp returned then. For an absent key it may also be false needlessly.
+func (tx *Txn) Untouched(key []byte, then Seq) bool {
+	now := tx.Stamp(key)
+	return now == then || now < then && then < absentStamp|tx.basis.Next && tx.showsAbsent(key, now)
+}
+
+func (tx *Txn) showsAbsent(key []byte, stamp Seq) bool {
+	if stamp&absentStamp == 0 {
+		return false
+	}
+	e, present := tx.Get(key)
+	return !present && e.Kind != Pooled
+}

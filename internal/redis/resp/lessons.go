@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -127,6 +128,8 @@ func (all *lessons) isDue(c *conn, routes *meta.Routes, at int, first bool) bool
 	switch {
 	case isBulky(c):
 		return true
+	case isAboutToLead(c.server, routes, at, now):
+		return false // The leader would send the client straight back, to be refused until the lesson lapses.
 	case c.server.tenures.isNewcomer(routes, at, now) && (!c.local.staysOn(at) || lasted >= settledAfter):
 		return true // The client would not look there for the keys that it writes. A pipeline that has begun gets time to end.
 	case c.local.steering.forwarding.Load() > 0:
@@ -140,6 +143,15 @@ func (all *lessons) isDue(c *conn, routes *meta.Routes, at int, first bool) bool
 	}
 	// Unless an old map may have named this node, the time counts from when the client came.
 	return onceOwn && lasted >= lessonAfter || now.Sub(all.since) >= lessonAfter
+}
+
+// isAboutToLead reports whether the node has just started, and a slot is due to be handed back to it.
+func isAboutToLead(s *Server, routes *meta.Routes, at int, now time.Time) bool {
+	if now.Sub(s.started) >= lessonAfter {
+		return false
+	}
+	e := routes.State.Ensemble(quorum.EnsembleID(slot.Ensemble(at, len(routes.Leaders))))
+	return e != nil && e.Preferred == s.Backend.Self()
 }
 
 // isBulky reports whether the call in hand, together with any transaction that it joins, should not take memory and time at two nodes.

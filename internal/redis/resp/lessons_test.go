@@ -207,6 +207,17 @@ func TestOnlyAClientThatAwaitsItsRepliesIsRedirectedAtOnceToALeaderThatWasBriefl
 	pipelines.script("SET a 5 => forwarded")
 }
 
+// The client's map is from before the restart.
+func TestANodeThatHasJustStartedDoesNotRedirectASlotThatIsComingBack(t *testing.T) {
+	f := start(t, Config{})
+	f.node.Meta().Ensemble(0).Preferred = self
+	leading, c := f.node.Routes(), f.dial()
+	f.node.giveAway(0)
+	c.script("GET b => forwarded")
+	f.node.with(func() { f.node.routes = leading })
+	c.script("SET b 1 => OK")
+}
+
 // queueTooMuch opens a transaction that does not fit in one request, and returns the last reply.
 func (c *testClient) queueTooMuch() (last string) {
 	c.script("MULTI => OK")

@@ -29,7 +29,7 @@ These are: no seat is sold twice; any minority may fail; slow and stuck leaders 
 | A node's view never goes backwards, and the root decides all metadata. | An old disk does hold old views, so all that software can do is never to show them. The root records the member lists, and each list elects its own leader, or no failover would work while the root is down. |
 | A lost directory never runs again, and a copy is refused. | `status` may ask for a directory that was recorded as lost by mistake. A clone at the same address in another network sees just what the original would. |
 | An expiry wakes a wait within 100 ms. | A million at once take longer than that to commit. |
-| A gateway answers within 1.5 s, and its `WATCH` outlives a leader. | Replies keep their order, and `CAS.WAIT` is asked to wait. An absent key has no version, so only its leader knows that it has not come and gone. |
+| A gateway answers within 1.5 s, and its `WATCH` outlives a leader. | Replies keep their order, and `CAS.WAIT` is asked to wait. For absent keys, [the system was changed](r72-watches-of-absent-keys.md). |
 | A backup pauses writes for a round trip. | That is usual, and half a lease is the limit. |
 | Passwords travel only over TLS, and every flag is a variable. | A gateway on loopback puts none on a network. `TUTTI_ZONE` is a node's own zone, which `ok-to-stop` must not take for a request to stop it. |
 | A write survives two of five machines. | That is the default of `--peers`. |

@@ -31,8 +31,22 @@ These are the series that lost their order, in single runs. Four more clients se
 
 **Tests.** `resp.TestTheFirstWriteForALeaderThatHasRestartedCorrectsTheMap` and `resp.TestALeaderIsANewcomerOnlyIfMapsMayLackIt`. On real processes, ioredis and redis-py now count all 1,000 keys if they write a tenth of a second after the node leads again.
 
+## Busy clients, and leaders that were briefly idle
+
+That left three cases that were worse than in 0.3.0.
+
+| Case | What was done |
+|---|---|
+| A connection that always had a forwarded command under way was never redirected. | It is now redirected to a newcomer at once, or after a second if that very slot has a command under way. |
+| A node that stayed up, and led nothing for under 5 s, was no newcomer. | A connection that has never had two commands of one slot under way is now redirected to it at once. Others wait as before, because of the first column above. |
+| A connection of go-redis that has watched is never redirected. | Nothing. By its source, go-redis reloads its map before `DBSize`, `ForEachMaster` and `ForEachShard`, so we had listed that case wrongly. |
+
+The cost is one more change of map for a client that never awaits its writes of one key, with the risk of W18, as in 0.3.0. We thought of refusing its scans instead. But a node cannot see a reload at another node, so it would refuse either for ever, or once and to no purpose.
+
+`resp.TestABusyClientIsRedirectedToALeaderThatHasRestarted` and `resp.TestOnlyAClientThatAwaitsItsRepliesIsRedirectedAtOnceToALeaderThatWasBrieflyIdle` fail without this. On real processes ioredis counted all its keys both before and after, even at 10,000 unawaited writes a second, so we have seen the busy case only in a test.
+
 ## What is left
 
-- A connection that always has a forwarded command under way is never redirected, since that would surely reorder its commands. `resp.TestKnownW90ABusyClientWithAnOldMapDoesNotCountAKeyThatItHasJustWritten` shows it. Nor is one of go-redis that has watched.
-- A node that stayed up, and led nothing for under 5 s, is no newcomer. Routes are looked at eight times a second, so neither is one that restarts in the first instant of a cluster.
 - A client that has sent nothing for the missing node's slots cannot learn of it, as in 0.3.0 and Redis Cluster.
+- A client that pipelines commands of one slot can be redirected a second late. After a node was briefly idle, it or any busy client can wait some seconds. `resp.TestKnownW90APipelineInALeadersFirstSecondDoesNotCorrectTheMap` shows the first.
+- Routes are looked at eight times a second, so a shorter idleness can go unseen.

@@ -191,6 +191,32 @@ func TestABusyClientIsRedirectedToALeaderThatHasRestarted(t *testing.T) {
 	hot.expect("forwarded", "MOVED...", "OK")
 }
 
+// The client's map has only this node. Its writes of one key overlap, so a redirect could change their order.
+func TestKnownW90APipelineInALeadersFirstSecondDoesNotCorrectTheMap(t *testing.T) {
+	f := start(t, Config{})
+	f.node.giveAway(3)
+	c := f.dial()
+	f.onward.stall(true)
+	c.send("SET a 1")
+	f.expectForwarded("SET a 1")
+	f.restartOther()
+	f.node.with(func() {
+		routes := *f.node.routes
+		routes.Leaders = slices.Clone(routes.Leaders)
+		routes.Leaders[3].Epoch++
+		f.node.routes = &routes
+	})
+	c.send("SET a 2", "DBSIZE")
+	f.expectForwarded("SET a 2")
+	f.onward.stall(false)
+	c.expect("forwarded", "forwarded")
+	var wrong error
+	if c.reply() == "0" {
+		wrong = errors.New("the writes were forwarded, no redirect corrected the map, and the count leaves the key out")
+	}
+	knownbug.Expect(t, "W90", wrong)
+}
+
 // A client may have loaded its map in the moment for which the other node led nothing.
 func TestOnlyAClientThatAwaitsItsRepliesIsRedirectedAtOnceToALeaderThatWasBrieflyIdle(t *testing.T) {
 	f := start(t, Config{})

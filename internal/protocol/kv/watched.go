@@ -9,7 +9,7 @@ const absentStamp = 1 << 63
 // Watch returns the stamp that Untouched takes.
 func (tx *Txn) Watch(key []byte) Seq {
 	stamp := tx.Stamp(key)
-	if tx.showsAbsent(key, stamp) {
+	if showsAbsent(tx, key, stamp) {
 		return max(stamp, absentStamp|tx.basis.Committed)
 	}
 	return stamp
@@ -18,10 +18,10 @@ func (tx *Txn) Watch(key []byte) Seq {
 // Untouched is false if the key has been written since Watch or Stamp returned then. For an absent key it may also be false needlessly.
 func (tx *Txn) Untouched(key []byte, then Seq) bool {
 	now := tx.Stamp(key)
-	return now == then || now < then && then < absentStamp|tx.basis.Next && tx.showsAbsent(key, now)
+	return now == then || now < then && then < absentStamp|tx.basis.Next && showsAbsent(tx, key, now)
 }
 
-func (tx *Txn) showsAbsent(key []byte, stamp Seq) bool {
+func showsAbsent(tx *Txn, key []byte, stamp Seq) bool {
 	if stamp&absentStamp == 0 {
 		return false
 	}

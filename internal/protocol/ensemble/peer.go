@@ -56,6 +56,7 @@ type Peer struct {
 	sealer sealer
 	absence
 	Watchdog Watchdog
+	erased   erased
 	Durable
 
 	underView

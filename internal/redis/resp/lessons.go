@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -24,6 +25,7 @@ const (
 	lessonAfter = 5 * time.Second
 	// A client that has had mostLessons does not learn.
 	mostLessons = 64
+	bulkyCost   = 3 << 20
 )
 
 var errLessonEnding = wire.Errorf(wire.TryAgain, "a command of this slot has just been redirected, and this one must not overtake it")
@@ -124,12 +126,16 @@ func (all *lessons) isDue(c *conn, routes *meta.Routes, at int, first bool) bool
 	}
 	lasted, onceOwn := c.server.tenures.of(routes, at, now)
 	switch {
-	case mayBeTooLargeToForward(c):
+	case isBulky(c):
 		return true
+	case isAboutToLead(c.server, routes, at, now):
+		return false // The leader would send the client straight back, to be refused until the lesson lapses.
+	case c.server.tenures.isNewcomer(routes, at, now) && (!c.local.staysOn(at) || lasted >= settledAfter):
+		return true // The client would not look there for the keys that it writes. A pipeline that has begun gets time to end.
 	case c.local.steering.forwarding.Load() > 0:
 		return false // With a new map, the client's next commands could overtake those.
-	case c.server.tenures.isNewcomer(routes, at, now) && !c.local.staysOn(at):
-		return true // The client would not look there for the keys that it writes.
+	case c.server.tenures.wasIdle(routes, at, now) && !c.local.steering.hasOverlapped.Load():
+		return true // Few maps lack that leader, but this client has no order to lose.
 	case !c.call.Spec.Writes && !c.inMulti():
 		return first || lasted >= settledAfter // A new connection's first read may be asking who leads.
 	case all.readsAhead && lasted >= settledAfter:
@@ -139,13 +145,22 @@ func (all *lessons) isDue(c *conn, routes *meta.Routes, at int, first bool) bool
 	return onceOwn && lasted >= lessonAfter || now.Sub(all.since) >= lessonAfter
 }
 
-// mayBeTooLargeToForward is about the call in hand, together with any transaction that it joins. Their cost is far more than their framing.
-func mayBeTooLargeToForward(c *conn) bool {
+// isAboutToLead reports whether the node has just started, and a slot is due to be handed back to it.
+func isAboutToLead(s *Server, routes *meta.Routes, at int, now time.Time) bool {
+	if now.Sub(s.started) >= lessonAfter {
+		return false
+	}
+	e := routes.State.Ensemble(quorum.EnsembleID(slot.Ensemble(at, len(routes.Leaders))))
+	return e != nil && e.Preferred == s.Backend.Self()
+}
+
+// isBulky reports whether the call in hand, together with any transaction that it joins, should not take memory and time at two nodes.
+func isBulky(c *conn) bool {
 	cost := c.call.Cost()
 	if c.inMulti() {
 		cost += c.multi.cost
 	}
-	return cost > wire.WrappedLimits.Bytes/3 // Too many arguments also cost more than this.
+	return cost > bulkyCost
 }
 
 func (all *lessons) haveRoom(c *conn, routes *meta.Routes) bool {

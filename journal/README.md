@@ -169,6 +169,9 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W94](w94-claim-taken-and-deleted.md) | a basket that took a claim and deleted it guarded nothing |
 | [Marks](marks-that-did-not-wait.md) | new forms of marks did not wait for the cluster's version; four forms that still do not |
 | [W95](w95-a-stale-note-of-no-use.md) | a stale note let init found a cluster over sales (partly open) |
+| [W96](w96-repeats-that-undid-later-commands.md) | a command that was repeated undid another operator's call-off |
+| [W97](w97-a-founding-that-lapses.md) | a node founded a cluster after `init` had failed |
+| [W98](w98-heartbeat-during-a-tick.md) | a heartbeat that came during a tick ended holds early |
 | [L29, L35](s07-l29-l35-left-open.md) | why a root of two stops, and why an ensemble of three no longer does |
 | [S7](s07-the-first-election.md) | a new cluster waited for a founder that got no data |
 | [S25](s25-repairs-and-their-own-drafts.md) | repairs were suspended because of their own drafts |
@@ -299,6 +302,9 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [T16](t16-a-freeze-outlasts-its-deadline.md) | a test of the box office failed on slower machines |
 | [T19](t19-ballast-of-an-emptied-store.md) | an emptied store kept ballast that it could never use |
 | [T20](t20-a-read-forwarded-across-a-cut.md) | a test took a forwarded read for a false majority |
+| [L36](l36-a-paused-node-of-02.md) | the upgrade from 0.2 overlooks a paused node (open) |
+| [R72](r72-watches-of-absent-keys.md) | a gateway's watch of an absent key ended with its leader (open in part) |
+| [FLUSHALL](flushall-in-an-outage.md) | it said that it might have deleted keys, though it had not begun |
 | [T17](three-mistakes-of-the-simulator.md) | two seeds and a script that failed by the simulator's own fault |
 
 ## The bugs of 47501fc

@@ -49,7 +49,7 @@ var watchBugs = []mutant{
 	{"watch-snapshot-not-amended", "a snapshot that has waited for a request lacks it",
 		[]edit{{"protocol/watch", "s.amend(w.entries); w.seq < s.seq", "w.seq < s.seq"}}},
 	{"placing-leaves-the-request-key", "a request's key can be read as absent after the request's place in a subscriber's history",
-		[]edit{{"protocol/basket", "c.decision.Keep == 0 && c.hasTimeFor", "c.hasTimeFor"}}},
+		[]edit{{"protocol/basket", "(c.decision.Keep == 0 || c.refusing.reserved) && c.hasTimeFor", "c.hasTimeFor"}}},
 	{"placing-keeps-old-versions", "a request that was placed is answered with the versions of its prepares",
 		[]edit{{"protocol/basket", "p.vote.Versions[j] = placing.Version", "p.vote.Versions[j] = version"}}},
 	{"placing-unheard-goes-on", "a request is decided although its placing may still be on the way",

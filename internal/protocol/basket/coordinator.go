@@ -344,12 +344,12 @@ func (c *Coordinator) afterReading(fate Fate) {
 	case !refusal.Applied():
 		c.leavePlaces()
 		c.refuse(refusal, false)
-	case c.refusing.reserved && c.parts[c.refusing.part].vote.Busy:
-		c.setBack()
-		c.checkAgain(c.pause())
 	case c.refusing.reserved:
-		c.startOver()
+		c.checkedAgain()
 	case c.refusing.pending:
+		c.reserve(0)
+	case c.decision.Keep > 0 && c.homeReserves && slices.ContainsFunc(c.parts, isScarce):
+		c.refusing = refusing{pending: true, part: slices.IndexFunc(c.parts, isScarce)}
 		c.reserve(0)
 	case c.isHeldUp():
 		c.waitToPrepare()

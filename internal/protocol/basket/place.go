@@ -45,7 +45,7 @@ func (c *Coordinator) place() {
 	switch {
 	case !slices.ContainsFunc(c.parts, func(p part) bool { return p.vote.asksForPlace() }), c.decision.Keep > 0 && !c.homeReserves:
 		c.decide(c.gather())
-	case c.decision.Keep == 0 && c.hasTimeFor(2, 1):
+	case (c.decision.Keep == 0 || c.refusing.reserved) && c.hasTimeFor(2, 1):
 		c.placeAll()
 	case c.decision.Keep > 0 && c.hasTimeFor(3, 1):
 		c.sendReservation(Step{command: PrepareCommand}, []byte("DEL"), c.request.Key)

@@ -7,7 +7,10 @@ import (
 
 // A refusal is found in one slot and saved in another, and must seem to be both at one instant. So the coordinator marks
 // the request's own key, which then cannot be read, checks the failed slot once more, and decides. Nobody else wants
-// that key, so a crowd of losers holds no winner up. An attempt that has such a reservation has no other part.
+// that key, so a crowd of losers holds no winner up.
+//
+// A busy pool is surely empty only for moments, which are shorter than a reservation takes. So a request that is to wait
+// for a pool reserves its key first, and any one such moment is then enough. If its turn comes instead, it prepares.
 
 // Reservation is the Number of the part that marks the request's key.
 const Reservation = 0
@@ -17,7 +20,7 @@ const TakesReservations = 1
 
 // refusing is a Coordinator's progress with a refusal.
 type refusing struct {
-	// pending is set from when a refusal is found until it is saved or dropped. Part is the one that has failed.
+	// pending is set from when a refusal is found or likely until it is saved or dropped. Part is the one that gives it.
 	pending bool
 	part    int
 	// reserved is set if the attempt may have a reservation.
@@ -58,6 +61,7 @@ func (c *Coordinator) afterReserving(fate Fate, vote Vote) {
 	case fate == NotApplied:
 		c.giveUp()
 	case fate == Answered && vote.Busy:
+		c.leavePlaces() // Another copy of the request may be waiting behind this one.
 		c.reserve(c.pause())
 	case fate == Answered && vote.Applied():
 		c.checkAgain(0)
@@ -66,16 +70,30 @@ func (c *Coordinator) afterReserving(fate Fate, vote Vote) {
 	}
 }
 
+func isScarce(p part) bool { return p.tried && p.Scarce }
+
+// checkedAgain follows a check under a reservation that has found no refusal.
+func (c *Coordinator) checkedAgain() {
+	if c.refusing.pending = c.parts[c.refusing.part].vote.Busy || slices.ContainsFunc(c.parts, isHeldUpInAQueue); c.refusing.pending {
+		c.setBack()
+		c.checkAgain(c.pause())
+	} else {
+		c.prepare(0, len(c.parts), 0)
+	}
+}
+
 func (c *Coordinator) checkAgain(after time.Duration) {
-	if c.now+after >= c.timeout {
+	if c.now >= c.timeout || after > 0 && !c.mayWait(after) {
 		c.giveUp()
 		return
 	}
 	for i := range c.parts {
-		c.parts[i].tried = i == c.refusing.part
+		p := &c.parts[i]
+		if p.tried = i == c.refusing.part || c.mustAsk(p); p.tried {
+			c.awaited++
+			c.sendPart(Step{command: CheckCommand, part: i, After: after, queues: after > 0})
+		}
 	}
-	c.awaited = 1
-	c.sendPart(Step{command: CheckCommand, part: c.refusing.part, After: after, queues: after > 0})
 }
 
 // dropRefusal releases the reservation, if there is one.

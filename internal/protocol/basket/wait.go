@@ -41,22 +41,32 @@ type Position struct {
 	LastRank uint64
 	// Stalled means that it may have to wait for long, and should hold nobody up meanwhile.
 	Stalled bool
+	// Scarce means that a pool has too few for it, unless more come back or a take ahead of it is undone.
+	Scarce bool
 	// SyncTime is about how long the leader's syncs take, and so sets the queue's pace.
 	SyncTime time.Duration
 }
 
 // SetPosition is for a vote that has marked nothing. It is sent as Versions, which release 0.3 ignores there.
 func (v *Vote) SetPosition(at Position) {
-	if v.Next, v.Versions = at.Ahead == 0, []uint64{uint64(at.Ahead), at.LastRank, 0, uint64(at.SyncTime)}; at.Stalled {
-		v.Versions[2] = 1
+	var outlook uint64
+	switch {
+	case at.Stalled:
+		outlook = stalledOutlook
+	case at.Scarce:
+		outlook = scarceOutlook
 	}
+	v.Next, v.Versions = at.Ahead == 0, []uint64{uint64(at.Ahead), at.LastRank, outlook, uint64(at.SyncTime)}
 }
+
+const stalledOutlook, scarceOutlook = 1, 2
 
 func (v *Vote) position() (_ Position, known bool) {
 	if len(v.Versions) != 4 {
 		return Position{}, false
 	}
-	return Position{int(min(v.Versions[0], 1<<20)), v.Versions[1], v.Versions[2] != 0, time.Duration(uint32(v.Versions[3]))}, true
+	return Position{int(min(v.Versions[0], 1<<20)), v.Versions[1], v.Versions[2] == stalledOutlook, v.Versions[2] == scarceOutlook,
+		time.Duration(uint32(v.Versions[3]))}, true
 }
 
 // waiting is a Coordinator's part in the queues.
@@ -129,18 +139,24 @@ func (c *Coordinator) setBack() {
 // mustAsk reports whether a part is in the next round of waiting.
 func (c *Coordinator) mustAsk(p *part) bool { return !p.ready || c.errand == Stay && !p.queued }
 
+func isHeldUpInAQueue(p part) bool { return p.isHeldUp() && p.hasPosition }
+
 // waitToPrepare follows a round of checks or prepares in which some part was held up.
 func (c *Coordinator) waitToPrepare() {
 	c.setBack()
-	if !slices.ContainsFunc(c.parts, func(p part) bool { return p.isHeldUp() && p.hasPosition }) {
+	if !slices.ContainsFunc(c.parts, isHeldUpInAQueue) {
 		c.prepareAlone(slices.IndexFunc(c.parts, func(p part) bool { return p.isHeldUp() }))
-	} else if c.letGo(0, false); c.now+c.pause() >= c.timeout-c.timeout/8 {
-		// In a long queue, the next is always one whose time is nearly up. If that ran out half-way, it would leave its marks for the cluster to settle.
+	} else if c.letGo(0, false); !c.mayWait(c.pause()) {
 		c.giveUp()
 	} else {
+		c.dropRefusal()
 		c.newAttempt(c.pause(), c.mustAsk)
 	}
 }
+
+// mayWait keeps an eighth of the time for what follows the wait. In a long queue, the next is always one whose time is
+// nearly up. If that ran out half-way, it would leave its marks for the cluster to settle.
+func (c *Coordinator) mayWait(pause time.Duration) bool { return c.now+pause < c.timeout-c.timeout/8 }
 
 // prepareAlone waits for a slot that has given no Position, so that only a prepare can tell when it is ready. Either that cannot
 // commit, and the others must stay free meanwhile, or its leader is of release 0.3, whose slots are taken in ascending order.
@@ -201,7 +217,7 @@ func (c *Coordinator) Renew() []Step {
 	for i := range c.parts {
 		c.sendErrand(i, Renew)
 	}
-	if c.refusing.reserved && !c.refusing.pending {
+	if c.refusing.reserved {
 		c.sendErrandTo(Place{c.decision.Home, Reservation}, c.request.Key, Step{errand: Renew})
 	}
 	c.sendHome(Step{command: OpenCommand, Tidies: true, errand: Renew}, &Decision{Commit: Commit{Attempt: c.decision.Attempt}})

@@ -15,7 +15,8 @@ type marks struct {
 	queue kv.Queue
 	waitingRoom
 
-	parts, commits unsettled
+	// The parts that are reservations hide nothing, since each goes with the write that decides its request.
+	parts, reservations, commits unsettled
 	// searching is set while the keys are searched for what earlier leaders have left, up to the seq inherited.
 	// The cursor is how far that has got.
 	searching bool
@@ -78,6 +79,9 @@ func (l *leadership) noteMarks(changes []kv.Entry) {
 }
 
 func (m *marks) listOf(e *kv.Entry) *unsettled {
+	if e.IsReservation() {
+		return &m.reservations
+	}
 	if _, isPart := e.PartNote(); isPart {
 		return &m.parts
 	}
@@ -105,7 +109,7 @@ func (m *marks) tick() mono.Time {
 	}
 	if now >= m.reviewAt {
 		m.reviewAt = now.Add(reviewEvery)
-		m.overdue = m.commits.review(l, m.parts.review(l, m.overdue))
+		m.overdue = m.commits.review(l, m.reservations.review(l, m.parts.review(l, m.overdue)))
 		if len(m.overdue) > 0 {
 			p.env.Notify(p.id, Overdue)
 		}
@@ -117,7 +121,7 @@ func (m *marks) tick() mono.Time {
 	switch {
 	case m.searching || !m.isEmpty():
 		return now
-	case len(m.parts.entries)+len(m.commits.entries) == 0 && p.Keys.Records().Marked == 0 && m.queue.IsOver():
+	case len(m.parts.entries)+len(m.reservations.entries)+len(m.commits.entries) == 0 && p.Keys.Records().Marked == 0 && m.queue.IsOver():
 		l.marks = nil
 		return mono.Never
 	}
@@ -131,7 +135,7 @@ func (m *marks) search() {
 			found[m.listOf(&e)] = append(found[m.listOf(&e)], unsettledEntry{name: e.Key, seq: e.Version})
 		}
 	})
-	for _, list := range []*unsettled{&m.parts, &m.commits} {
+	for _, list := range []*unsettled{&m.parts, &m.reservations, &m.commits} {
 		list.entries, list.gone = append(found[list], list.entries...), 0
 	}
 	m.searching = m.cursor != 0
@@ -151,7 +155,7 @@ func Unsettled(p *Peer) (entries []kv.Entry, all bool) {
 		return nil, p.lead != nil
 	}
 	m := p.lead.marks
-	for _, listed := range slices.Concat(m.parts.entries, m.commits.entries) {
+	for _, listed := range slices.Concat(m.parts.entries, m.reservations.entries, m.commits.entries) {
 		if e, _ := p.Keys.Get(listed.name); e.Version == listed.seq {
 			entries = append(entries, e)
 		}

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
@@ -182,6 +183,11 @@ func (t Turn) Standing() (ahead int, lastRank uint64, stalled bool) {
 		}
 	}
 	return ahead, q.lastRank(t.needs), t.blocked && t.obstacle == nil || q.stalls(t.Txn, t.needs)
+}
+
+// IsScarce follows Standing. It reports whether the step waits for a pool to have enough.
+func (t Turn) IsScarce() bool {
+	return slices.ContainsFunc(t.needs, func(n need) bool { return n.shuns&depleting != 0 })
 }
 
 // SyncTime returns Queue.SyncTime, or zero.

@@ -72,10 +72,15 @@ func (q *Queue) idleReaderIsAhead(grace time.Duration) bool {
 	return false
 }
 
-// stalls reports whether a transaction's request may have no place for now.
+// stalls reports whether a transaction's request may have no place for now. A reservation is the one mark with which a request
+// waits, so whoever needs that gone must not be in its way.
 func (q *Queue) stalls(tx *Txn, needs []need) bool {
 	isStuck := func(n need) bool { return q.stuck[string(n.key)]&n.shuns != 0 }
-	return q != nil && (tx.Pass.OnlyReads && q.readersRest || len(q.stuck) > 0 && slices.ContainsFunc(needs, isStuck))
+	isReserved := func(n need) bool {
+		e, _ := tx.basis.Keys.Get(n.key)
+		return e.IsReservation()
+	}
+	return q != nil && (tx.Pass.OnlyReads && q.readersRest || len(q.stuck) > 0 && slices.ContainsFunc(needs, isStuck) || slices.ContainsFunc(needs, isReserved))
 }
 
 func (q *Queue) renew(tx *Txn, w waiter) {

@@ -120,7 +120,7 @@ func (b *ballot) position() (at basket.Position) {
 		b.isOldest = b.errand == basket.NoErrand && b.HasOnlyAge(b.part.Age) && b.part.Turn > 0
 	}
 	at.Ahead, at.LastRank, at.Stalled = b.Standing()
-	at.SyncTime = b.SyncTime()
+	at.Scarce, at.SyncTime = b.IsScarce(), b.SyncTime()
 	return at
 }
 

@@ -29,3 +29,28 @@ Without the polling client, 0.3.0 had 22% and 25%, the queue 36% and 39%, and re
 It is in a4978434 and 7795ed6d, and was not kept. It closes only about half of the gap, and each waiting taker would keep a mark at its home for over a second, for which `DBSIZE` waits there.
 
 No rule of waiting can remove the rest. A unit is free from its return until its take's decision. If units return more often than that, there is no instant at which "too few" is true. Counting a take from its prepare would give such instants, but a backup could then contradict the refusal. A whole fix must decide the request in the pool's own slot. A caller gets that today by giving the request's key the pool's tag, if it has no keys elsewhere.
+
+## The second attempt
+
+The guess was right, but the first attempt had a hole. It reserved only for a request that had no rank yet. After a take has succeeded, the next skips its check, and the busy prepare gives it a rank at once. So those takers never reserved first.
+
+These runs had the same kind of load on five real nodes, for 15 s each. Four to seven clusters shared three cores, so the figures are rough.
+
+| Takes that ran out of time | With the polling client | Without |
+|---|--:|--:|
+| 0.3.0, six runs | 5% to 10% | 12% to 23% |
+| Before | 37%, 45% | 40%, 42% |
+| Takers race, with no turns among them | 35%, 43%, 52% | 40%, 44%, 45% |
+| No reservations, which brings W48 back | 12%, 15% | 9%, 10% |
+| The first attempt | 30%, 39% | 35%, 38% |
+| That, with a rank or without | 10%, 10%, 13%, 29% | 9%, 11%, 16%, 18% |
+| **As it was kept**, with seven clusters at once | 14%, 17%, 30% | 17%, 19%, 32% |
+
+So blaming the turns was a wrong guess. With syncs of 5 ms, hardly any take ran out of time, before or after. Two more things were needed.
+
+- `DBSIZE` no longer waits for reservations. One goes with the write that decides its request, so it hides nothing that has been answered.
+- A taker now waits with a mark, which could deadlock with a read of its request's key and its claim. So whoever needs a reservation gone has no place in any queue.
+
+The tests are in `lab/sim/scarce_test.go`. The cost is one more write for a take that must wait and then wins, and its request's key cannot be read meanwhile.
+
+**What is left.** The pool that is never surely empty remains, and timeouts are still about twice as common as in 0.3.0 if somebody polls. At a gateway, `POOL.GET` still waits for such takes (R67): 11 of 37 failed, against 14 of 23 before.

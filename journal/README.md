@@ -198,7 +198,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S50](s50-imports-take-gigabytes.md) | an admin's imports took gigabytes |
 | [S51](s51-phpredis-and-unknown-nodes.md) | phpredis crashes on a redirect to an unknown node (open) |
 | [S47 and S48](fence-held-by-stuck-writes.md) | writes that could not be sent held up healthy slots |
-| [R71](forwarding-regressions.md) | requests that a redirect had served, and forwarding did not (partly open) |
+| [R71](forwarding-regressions.md) | requests that a redirect had served, and forwarding did not |
 | [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
 | [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |
 | [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (open only beside 0.3.0) |

@@ -42,3 +42,17 @@ The same runs were made of 53804763. In the first pair the host was so busy that
 | Server CPU for each of those, µs | 52.7, 30.2, 30.3 | 38.0, 35.3, 36.4 |
 
 So these changes add nothing that these loads can show.
+
+## With all the fixes
+
+The same runs were made of 49edcaf6. Each waited 11 to 46 s for its processors. These are the figures in the manual.
+
+| Measure | 0.3.0 | 49edcaf6 |
+|---|---|---|
+| Full on-sale: hold p99, ms | 7.81, 7.36, 5.50 | 8.96, 8.13, 8.70 |
+| Hold p50, ms | 3.20, 2.75, 2.53 | 3.49, 3.65, 3.23 |
+| Read p99, ms | 3.77, 3.33, 2.88 | 5.12, 4.35, 6.14 |
+| Peak of writes, thousand a second | 375, 401, 392 | 294, 300, 288 |
+| Server CPU for each of those, µs | 29.9, 29.1, 29.8 | 36.8, 36.1, 37.8 |
+
+The hold p99 met its aim of 10 ms here, and missed it in the three series before. Nothing was done for speed, so take that for noise. A write now costs 24% more CPU than in 0.3.0. That has crept up from 12%, and we have not found out which changes did it.

@@ -44,13 +44,15 @@ These runs had the same kind of load on five real nodes, for 15 s each. Four to 
 | No reservations, which brings W48 back | 12%, 15% | 9%, 10% |
 | The first attempt | 30%, 39% | 35%, 38% |
 | That, with a rank or without | 10%, 10%, 13%, 29% | 9%, 11%, 16%, 18% |
-| **As it was kept**, with seven clusters at once | 14%, 17%, 30% | 17%, 19%, 32% |
+| **Its last form**, with seven clusters at once | 14%, 17%, 30% | 17%, 19%, 32% |
 
 So blaming the turns was a wrong guess. With syncs of 5 ms, hardly any take ran out of time, before or after. Two more things were needed.
 
-- `DBSIZE` no longer waits for reservations. One goes with the write that decides its request, so it hides nothing that has been answered.
+- `DBSIZE` must not wait for reservations. One goes with the write that decides its request, so it hides nothing that has been answered.
 - A taker now waits with a mark, which could deadlock with a read of its request's key and its claim. So whoever needs a reservation gone has no place in any queue.
 
-The tests are in `lab/sim/scarce_test.go`. The cost is one more write for a take that must wait and then wins, and its request's key cannot be read meanwhile.
+The cost is one more write for a take that must wait and then wins, and its request's key cannot be read meanwhile.
 
-**What is left.** The pool that is never surely empty remains, and timeouts are still about twice as common as in 0.3.0 if somebody polls. At a gateway, `POOL.GET` still waits for such takes (R67): 11 of 37 failed, against 14 of 23 before.
+**It is not in the product.** The code and its tests are in a3230f5c and f3c9c0b1. They pass the simulator, but change how baskets wait, and have had no independent test on real processes. Earlier changes there caused new bugs, and this one gives no wrong answer. Whoever takes S65 up should begin with that test.
+
+Even with it, the pool that is never surely empty remains, and timeouts are still about twice as common as in 0.3.0 if somebody polls. At a gateway, `POOL.GET` still waits for such takes (R67): 11 of 37 failed, against 14 of 23 before.

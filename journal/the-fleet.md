@@ -101,3 +101,15 @@ This ran once, at 8be21c8, with TLS and passwords. Fifteen eight-core generators
 - **All refusals during the move were one generator's,** in one second. It fell behind for about six seconds, which none of the other fourteen did. We did not find out why.
 - **`rebalance --wait` took 58 s,** until after the power cut. The peers had long moved, and it waited to give leaderships to nodes that were set aside. That happened 29 times in eight minutes.
 - **Through the gateways,** the hold p99 of a median quiet second was 39 ms. Until all the power was cut, none of their requests was refused, and 35 writes were unknown.
+
+## A thousand nodes again, after the fixes of 0.3.0
+
+These are single runs of `tutti scenario` at 4b16ce89, with 1,000 nodes and a lease of 5 s. Other work shared the 32 cores, and the load average passed 600. No answer was wrong in 10.7 million.
+
+| Scenario | Result |
+|---|---|
+| `fleet` | 40 nodes joined while 10 froze and 10 died. All had moved after 36 s, and 8 requests failed or were unknown. |
+| `gossip` | A change reached all in 309 ms, and a burst in 550 ms. We cut off the run's second half, which only times a naive design. |
+| `freeze --trials 2` | The frozen node's ensembles were written after 3.2 and 3.5 s, with one election each and none elsewhere. Other ensembles' hold p99 rose 1.8 times meanwhile, which misses the target of 1.5. |
+
+On five nodes, the full on-sale also ran through a freeze of 5 s. Its longest outage was 334 ms, and none of its 31 million answers was wrong.

@@ -2,8 +2,11 @@ package basket
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // runWatched has the prepares take one sync, and each later commit two. It returns when the request was decided.
@@ -57,4 +60,13 @@ func TestARequestIsPlacedOnlyIfItCanSpareTheTime(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Subscribers hear nothing while such requests overlap, as the simulator's TestKnownS55 shows.
+func TestKnownS87ARequestWithAShortTimeoutGoesUnplaced(t *testing.T) {
+	var failure error
+	if _, placed := runWatched(t, "CAS.DO r SET a x", 20*time.Millisecond, 150*time.Millisecond, 0); !placed {
+		failure = errors.New("with syncs of 20 ms and a timeout of 150 ms, a request on a watched key is not placed")
+	}
+	knownbug.Expect(t, "S87", failure)
 }

@@ -55,27 +55,36 @@ func TestRootFoundedWithoutAMemberSurvivesALostDisk(t *testing.T) {
 
 func TestRootFoundedWithoutAMemberNeverStartsFromNothing(t *testing.T) {
 	t.Parallel()
-	tell(t, calm(4, 3), func(s *story) {
-		list := s.latest.Ensemble(quorum.Root).View.New
-		s.foundWithout(s.node(list[2]))
-		s.pass(s.lease)
-		for _, l := range s.ledgers {
-			l.forgiven = true
-		}
-		// They get the root's view again from the fourth node, and only then meet.
-		apart := s.drop(ofRoot)
-		for _, id := range list {
-			n := s.node(id)
-			n.crash()
-			n.disk = n.disk.asOf(1)
-			n.boot()
-		}
-		s.await("they have the view", func() bool {
-			return s.count(list, func(n *node) bool { return n.peer(quorum.Root).View.Founding() }) == 0
+	for _, noted := range []bool{false, true} {
+		tell(t, calm(4, 3), func(s *story) {
+			list := s.latest.Ensemble(quorum.Root).View.New
+			s.foundWithout(s.node(list[2]))
+			if noted { // The root records that the other two have been sealed.
+				s.pass(s.lease)
+			}
+			apart := s.drop(ofRoot)
+			if !noted {
+				s.pass(s.lease)
+			}
+			unsealed := s.latest.Ensemble(quorum.Root).View.Unsealed
+			s.require((unsealed == 0b111) != noted, "noted=%t, but the founders that may be unsealed are %b", noted, unsealed)
+			for _, l := range s.ledgers {
+				l.forgiven = true
+			}
+			// They get the root's view again from the fourth node, and only then meet.
+			for _, id := range list {
+				n := s.node(id)
+				n.crash()
+				n.disk = n.disk.asOf(1)
+				n.boot()
+			}
+			s.await("they have the view", func() bool {
+				return s.count(list, func(n *node) bool { return n.peer(quorum.Root).View.Founding() }) == 0
+			})
+			s.mend(apart)
+			s.never(30, "the root serves with every disk empty", func() bool { return s.leader(quorum.Root) != nil })
 		})
-		s.mend(apart)
-		s.never(30, "the root serves with every disk empty", func() bool { return s.leader(quorum.Root) != nil })
-	})
+	}
 }
 
 // A wiped machine comes back under a new id, so it is never taken for a founder that was not sealed.

@@ -535,8 +535,6 @@ func TestEndlessRepairsDoNotExcuseALeaderWhoseWritesAreLost(t *testing.T) {
 	})
 }
 
-// The followers decline probes while their repairs get on. That must not pass for slow disks, for
-// which a stuck leader is given more time.
 func TestARepairThatStopsHalfwayDoesNotPutOffTheObjection(t *testing.T) {
 	t.Parallel()
 	p := calm(4, 1)
@@ -550,6 +548,28 @@ func TestARepairThatStopsHalfwayDoesNotPutOffTheObjection(t *testing.T) {
 		s.drop(all(messages, from(sick)))
 		s.successor(sick)
 		s.require(s.now-began < s.leases(outageLeases), "the leader gave way after %v", s.now-began)
+	})
+}
+
+// Only the follower that has the write can object, and the other declines its probes while a repair gets on. That must
+// not pass for a slow disk, for which a stuck leader is given more time.
+func TestAProbeThatWasDeclinedDoesNotPutOffTheObjection(t *testing.T) {
+	t.Parallel()
+	p := calm(4, 1)
+	p.latency = p.lease / 50
+	p.repairLimits = repair.Limits{Keys: 4, Bytes: 96}
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		sick, ahead, behind := cast[0], cast[1], cast[2]
+		s.drop(all(kind(ensemble.Write), from(sick), to(behind)))
+		s.drop(all(kind(ensemble.Write), from(behind)))
+		s.drop(all(kind(ensemble.Ack), from(ahead), to(sick)))
+		submit(sick, bulk{count: 2000}, map[kv.Outcome]int{})
+		s.pass(s.leases(4))
+		s.require(s.leader(0) == sick, "the story needs a leader that stays while its repair gets on")
+		s.drop(all(messages, from(sick)))
+		stopped := s.now
+		s.await("the leader is set aside", func() bool { return sick.core.Status().Aside != "" })
+		s.require(s.now-stopped < s.leases(outageLeases), "the leader gave way after %v", s.now-stopped)
 	})
 }
 

@@ -224,6 +224,9 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S83](s83-hung-up-baskets.md) | a hung-up caller's baskets held up their seats |
 | [S84](s84-founders-left-out-for-too-long.md) | init failed because a busy founder was left out for too long |
 | [S85](s85-a-copy-for-each-pool.md) | one basket with many takes stalled a node's subscribers |
+| [S86](s86-a-slow-home-and-a-subscriber.md) | a subscriber fails baskets whose home is slow (open) |
+| [S87](s87-short-timeouts-silence-subscribers.md) | short timeouts silence subscribers (open) |
+| [The last audit](last-audit.md) | a verdict on each promise |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |
 | [R29](r29-finalize-ends-a-follower.md) | finalizing ended an old `backup --follow` (partly open) |
 | [R30](r30-no-page-for-a-dead-cell.md) | nothing paged when a whole cell was dead |

@@ -36,7 +36,7 @@ func marksAt(v compat.Version) []byte {
 	})
 	write("a new date", func(tx *kv.Txn) {
 		tx.Set([]byte("absent"), []byte("bob"), kv.Date(1003e6))
-		kv.Parts{Txn: tx}.Mark(kv.Savepoint{}, []byte("id"), nil, [][]byte{[]byte("absent")}, 0)
+		kv.PartsOf(tx).Mark(kv.Savepoint{}, []byte("id"), nil, [][]byte{[]byte("absent")}, 0)
 	})
 	for _, clauses := range []string{"SET seat ann", "IFEQ dated ann DEL seat", "PERSIST dated", "TAKE pool claim 2", "DEL claim TAKE pool claim 2"} {
 		r, _, err := basket.ParseAny(bytes.Fields([]byte("CAS.DO request " + clauses)))

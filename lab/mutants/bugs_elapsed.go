@@ -65,7 +65,7 @@ var elapsedBugs = []mutant{
 	{"durations-need-the-time", "a hold is refused while the time of day is unknown",
 		[]edit{{"protocol/kv", "now := int64(tx.basis.Now.Elapsed)", "tx.Now(); now := int64(tx.basis.Now.Elapsed)"}}},
 	{"durations-are-dates", "a duration is stamped as a time of day",
-		[]edit{{"protocol/kv", "return newTimer(now+min(microseconds, LatestEnd-now), 0)", "_ = now; return Date(tx.Now() + Wall(microseconds))"}}},
+		[]edit{{"protocol/kv", "return Duration(elapsed.Time(now + min(microseconds, LatestEnd-now)))", "_ = now; return Date(tx.Now() + Wall(microseconds))"}}},
 	{"draft-outlives-its-epoch", "a script's timer is accepted under another epoch's clock than stamped it",
 		[]edit{{"protocol/kv", "d.basis.Epoch != tx.basis.Epoch", "false"}}},
 	{"subscriber-told-a-reading", "a subscriber is told a reading of the elapsed clock as the time of day at which a hold ends",

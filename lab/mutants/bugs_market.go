@@ -18,7 +18,7 @@ var marketBugs = []mutant{
 
 	{"basket-guards-unmarked", "a key that is only guarded gets no mark",
 		[]edit{{"protocol/participant", "vote.Lasts = kv.Parts", "for i := range clauses { if !clauses[i].Verb.Writes() { keys[i] = p.Name() } }; vote.Lasts = kv.Parts"},
-			{"protocol/kv", "ps.refuse(errOtherPart)", ""}}},
+			{"protocol/kv", "ps.Refuse(errOtherPart)", ""}}},
 	{"basket-commit-unheard", "the home has the marks of a committed request released",
 		[]edit{{"protocol/participant", "case m.Kind == Ask && listed >= 0:", "case false:"}}},
 	{"basket-forgets-early", "the home forgets a commit once any of its parts is applied",

@@ -196,7 +196,7 @@ type sparing struct {
 	keepsDraftUntil mono.Time
 	// waitsUntil is how long it leaves the room to other drafts, after its own has been found not to fit.
 	waitsUntil mono.Time
-	// outgrownUntil is how long it gets no more of the Margin, after its draft has been found to need more than that.
+	// outgrownUntil ends a pause after a copy has outgrown the Margin. Without this pause, a copy that cannot fit restarts for ever.
 	outgrownUntil mono.Time
 }
 

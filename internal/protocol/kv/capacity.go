@@ -48,6 +48,7 @@ func (b Basis) Resizes(change Entry) bool {
 	return !p.lasting && p.firm() == 0 || !bytes.Equal(was.Bytes(), is.Bytes())
 }
 
+// unmarked returns what a key holds under its mark, if it has one.
 func (e Entry) unmarked() Entry {
 	if e.isMark() {
 		return readMark(e).base

@@ -25,7 +25,7 @@ func (d markedDate) compare(other markedDate) int {
 const longestAttempt = ticketLife + ticketLife/10
 
 // holdDate is for each request that makes a mark, or joins it.
-func (m *mark) holdDate(b *Basis) {
+func holdDate(m *mark, b *Basis) {
 	if date, now := m.due().Wall, b.Now; date != NoExpiry.Wall && b.Formats >= compat.Second {
 		m.decidedBy = max(m.decidedBy, now.Elapsed+min(elapsed.Time(date-now.Wall), longestAttempt))
 	}
@@ -33,11 +33,15 @@ func (m *mark) holdDate(b *Basis) {
 
 // EndsUpTo returns how far the horizon may advance.
 func (b *Basis) EndsUpTo() Times {
-	now := b.Now
 	if b.Keys == nil { // A draft has no table.
-		return now
+		return b.Now
 	}
-	for _, marked := range b.Keys.undecided.dates {
+	return b.Keys.EndsUpTo(b.Now)
+}
+
+// EndsUpTo returns how far the marks let the horizon advance.
+func (t *Table) EndsUpTo(now Times) Times {
+	for _, marked := range t.undecided.dates {
 		if marked.date > now.Wall {
 			break
 		}

@@ -9,7 +9,10 @@ import (
 //
 // An attempt begins with a Ticket, which costs no write. A commit is stored until all its parts are settled. An abort
 // is stored only until the ticket lapses, since after that the attempt cannot commit anyway.
-type Decisions struct{ *Txn }
+type Decisions struct{ Raw }
+
+// DecisionsOf returns that view.
+func DecisionsOf(tx *Txn) Decisions { return Decisions{Raw{Txn: tx}} }
 
 // A Ticket lets an attempt commit in one epoch of its ensemble, until the horizon reaches a time.
 type Ticket struct {
@@ -35,30 +38,30 @@ const (
 
 // Ticket returns a new one.
 func (d Decisions) Ticket() Ticket {
-	return Ticket{d.basis.Generation, d.basis.Epoch, Pools(d).present() + ticketLife}
+	return Ticket{d.Basis().Generation, d.Basis().Epoch, d.Pools().present() + ticketLife}
 }
 
 // Elapsed reads the clock that tickets go by.
-func (d Decisions) Elapsed() elapsed.Time { return d.basis.Now.Elapsed }
+func (d Decisions) Elapsed() elapsed.Time { return d.Basis().Now.Elapsed }
 
 // Fate returns that of an attempt, and the note of its commit.
 func (d Decisions) Fate(id []byte, t Ticket) (_ Fate, note []byte) {
-	switch e, stored := d.load(hiddenName(commitForm, id)); {
-	case !stored && t.Generation < d.basis.Generation, e.IsDoubtfulCommit(d.basis.Generation):
+	switch e, stored := d.Load(hiddenName(commitForm, id)); {
+	case !stored && t.Generation < d.Basis().Generation, e.IsDoubtfulCommit(d.Basis().Generation):
 		return Lost, nil
 	case e.form() == commitForm:
 		return Committed, e.Value[1:]
-	case stored || t.Epoch != d.basis.Epoch || d.ended(Entry{Expiry: t.timer()}):
+	case stored || t.Epoch != d.Basis().Epoch || d.Ended(Entry{Expiry: t.timer()}):
 		return Aborted, nil
 	}
 	return Open, nil
 }
 
-func (t Ticket) timer() Timer { return newTimer(int64(t.Until), unreservedBit) }
+func (t Ticket) timer() Timer { return Duration(t.Until).unreserved() }
 
 // Commit stores the commit of an Open attempt, or changes its note.
 func (d Decisions) Commit(id, note []byte) {
-	d.change(Entry{Key: hiddenName(commitForm, id), Value: append([]byte{byte(commitForm)}, note...), Version: d.basis.Next, Kind: Marked})
+	d.Change(Entry{Key: hiddenName(commitForm, id), Value: append([]byte{byte(commitForm)}, note...), Version: d.Basis().Next, Kind: Marked})
 }
 
 // Abort keeps an Open attempt from committing.
@@ -70,18 +73,18 @@ func (d Decisions) Abort(id []byte, t Ticket) {
 // Dismiss makes a Lost attempt Aborted for 30 days, so that parts whose ensembles are down hear the same as the others.
 func (d Decisions) Dismiss(id []byte) {
 	const month elapsed.Time = 30 * 24 * 3600 * 1_000_000
-	d.abortUntil(id, Ticket{Until: Pools(d).present() + month})
+	d.abortUntil(id, Ticket{Until: d.Pools().present() + month})
 }
 
 func (d Decisions) abortUntil(id []byte, t Ticket) {
-	d.urgency = Settling
-	d.change(Entry{Key: hiddenName(commitForm, id), Value: []byte{byte(abortForm)}, Version: d.basis.Next, Expiry: t.timer(), Kind: Saved})
+	d.SetUrgency(Settling)
+	d.Change(Entry{Key: hiddenName(commitForm, id), Value: []byte{byte(abortForm)}, Version: d.Basis().Next, Expiry: t.timer(), Kind: Saved})
 }
 
 // Forget deletes the commit of an attempt, all of whose parts must be settled.
 func (d Decisions) Forget(id []byte) {
-	if e, _ := d.load(hiddenName(commitForm, id)); e.form() == commitForm {
-		d.change(Entry{Key: e.Key})
+	if e, _ := d.Load(hiddenName(commitForm, id)); e.form() == commitForm {
+		d.Change(Entry{Key: e.Key})
 	}
 }
 

@@ -135,7 +135,7 @@ func (ds *Doubts) Follow(seq Seq, changes []Entry, keys *Table, horizon *Horizon
 		case change.form() == partForm:
 			events = append(events, DoubtEvent{Doubt: ds.addPart(change, keys, old != nil && old.began < seq), Kind: DoubtBegins})
 		case change.form() == commitForm && slices.ContainsFunc(changes, isReply):
-			prefix := string(hiddenName(partForm, change.Key[len(hiddenPrefix)+1:]))
+			prefix := string(hiddenName(partForm, HiddenID(change.Key)))
 			for name, d := range ds.parts {
 				if strings.HasPrefix(name, prefix) {
 					events = append(events, DoubtEvent{Doubt: &d.Doubt, Kind: DoubtCommits})

@@ -30,7 +30,7 @@ func TestEndingsFindEachKeyOnce(t *testing.T) {
 		}
 		seq++
 		now += 20
-		advance := (&Basis{Now: Times{now, elapsed.Time(now)}, Next: seq, Horizon: horizon}).Advance()
+		advance := horizon.Advanced(Times{now, elapsed.Time(now)}, seq)
 		table.Apply(advance)
 		after := ReadHorizon(advance)
 		var got, want []string

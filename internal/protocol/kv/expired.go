@@ -16,6 +16,9 @@ func (t *Table) NextExpiry() Times {
 // HasDurations reports whether any stored key's timer is on the elapsed clock, or will be if its mark is applied.
 func (t *Table) HasDurations() bool { return t.durations > 0 || t.undecided.durations > 0 }
 
+// HasDates reports whether any stored key's timer goes by the time of day.
+func (t *Table) HasDates() bool { return t.dates > 0 }
+
 // One call of Expired stops after reading this many entries, or passing this many pages.
 const (
 	expiredEntries = 256

@@ -43,26 +43,36 @@ func (k Kind) formOf(value []byte) form {
 	return form(value[0])
 }
 
+// form returns that of the entry's value, or zero if it is Plain.
 func (e *Entry) form() form { return e.Kind.formOf(e.Value) }
 
+// isPool reports whether e is a pool, even one that clients cannot see yet.
 func (e *Entry) isPool() bool { return e.form() == poolForm || e.form() == unbornPoolForm }
+
+// isMark reports whether ReadMark can read e.
 func (e *Entry) isMark() bool {
 	return e.form() == markForm || e.form() == notedMarkForm || e.isAbsentMark()
 }
 
+// isAbsentMark reports whether e is a mark on a key that clients see as absent.
 func (e *Entry) isAbsentMark() bool {
 	return e.form() == absentMarkForm || e.form() == notedAbsentMarkForm
 }
 
+// fields reads what follows the form.
 func (e *Entry) fields() codec.Reader { return codec.NewReader(e.Value[min(len(e.Value), 1):]) }
 
 // hiddenPrefix begins the names of the entries that are under no client's key.
 const hiddenPrefix = "\x00tutti\x01"
 
+// hiddenName returns the name of an entry that is under no client's key.
 func hiddenName(of form, id []byte) []byte {
 	name := make([]byte, 0, len(hiddenPrefix)+1+len(id)+wordBytes)
 	return append(append(append(name, hiddenPrefix...), byte(of)), id...)
 }
+
+// HiddenID returns the id that HiddenName was given.
+func HiddenID(name []byte) []byte { return name[len(hiddenPrefix)+1:] }
 
 // IsReserved reports whether clients may not use a name.
 func IsReserved(key []byte) bool {
@@ -147,6 +157,9 @@ func charge(keyBytes, valueBytes int) int64 {
 
 // Records returns the sums of the entries that are not Plain.
 func (t *Table) Records() Records { return t.records }
+
+// HasRecords reports whether any entry is not Plain.
+func (t *Table) HasRecords() bool { return t.records.entries > 0 }
 
 // Weighed returns what a change does to the room that clients' keys need, as a change from one entry to another,
 // or false if it needs none. Room for an undecided write is found when its key is marked, so settling never needs any.

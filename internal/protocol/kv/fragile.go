@@ -26,21 +26,13 @@ func (p *fragilePool) event() DoubtEvent {
 	return DoubtEvent{Doubt: &Doubt{Keys: []string{string(p.turn.Shown.Key)}}, Kind: PoolTurns, Pool: p.turn}
 }
 
-// readIfFragile reads the sums from any entry of a pool's key, and reports whether that is such a pool.
-func (p *pool) readIfFragile(e Entry) bool {
-	if e = e.unmarked(); e.isPool() {
-		p.readSums(e)
-	}
-	return !p.lasting && p.isUndecided()
-}
-
 // addPoolOf puts the pool of a claim in doubt if it is fragile, and then returns its key.
 func (ds *Doubts) addPoolOf(e Entry, d *openDoubt, keys *Table) *string {
 	c := readClaim(e)
 	if c.amount == 0 {
 		return nil
 	}
-	if stored, _ := keys.Get(c.pool); !new(pool).readIfFragile(stored) {
+	if stored, _ := keys.Get(c.pool); !IsFragilePool(stored) {
 		return nil
 	}
 	key := string(c.pool)
@@ -68,25 +60,22 @@ func (ds *Doubts) dropFirmPools(d *openDoubt) {
 // reviewPools looks at every one, since a pool's last firm claim can end without a write to the pool.
 func (ds *Doubts) reviewPools(events []DoubtEvent, keys *Table) []DoubtEvent {
 	for key, known := range ds.pools {
-		var p pool
 		e, _ := keys.Get([]byte(key))
-		if !p.readIfFragile(e) {
+		if !IsFragilePool(e) {
 			delete(ds.pools, key)
-		} else if p.sold == 0 {
-			ds.tx.Begin(Basis{Keys: keys, Settled: true, Horizon: ds.horizon, CommittedHorizon: ds.horizon})
-			p.read(&ds.tx, e.unmarked())
 		}
+		ds.tx.Begin(Basis{Keys: keys, Settled: true, Horizon: ds.horizon, CommittedHorizon: ds.horizon})
+		capacity, hangs := Pools{Txn: &ds.tx}.Hangs(e)
 		shown, present := e.Shown()
 		if !present || ds.horizon.Ends(e) {
 			shown = Entry{}
 		}
-		hangs := p.mayBeAbsent()
 		if hangs {
 			known.hungAt = ds.seq
 		}
 		if hangs != known.turn.Hangs || hangs && shown.Version != known.turn.Shown.Version {
 			if shown.Key, shown.Value = []byte(key), slices.Clone(shown.Value); hangs {
-				shown.Value, shown.Kind = strconv.AppendInt(nil, p.capacity, 10), Plain
+				shown.Value, shown.Kind = strconv.AppendInt(nil, capacity, 10), Plain
 			}
 			known.turn = &PoolTurn{shown, hangs}
 			events = append(events, known.event())

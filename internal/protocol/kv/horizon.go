@@ -84,19 +84,21 @@ const (
 )
 
 // Advance returns the change that, as part of the next write, ends every key that is due.
+func (b *Basis) Advance() Entry { return b.Horizon.Advanced(b.EndsUpTo(), b.Next) }
+
+// Advanced returns the change that, as part of write next, ends every key that is due by now.
 //
 // It keeps the earlier cutoffs that went further on either clock. So there is more than one only
 // while the time of day is unknown, or for as long as a clock takes to make up for a step back.
-func (b *Basis) Advance() Entry {
-	now := b.EndsUpTo()
-	value := codec.AppendUint(codec.AppendInt(make([]byte, 0, 32), now.Wall), b.Next)
-	value = codec.AppendUint(append(value, forBothClocks), uint64(b.Now.Elapsed))
-	for _, older := range b.Horizon.allCutoffs() {
+func (h *Horizon) Advanced(now Times, next Seq) Entry {
+	value := codec.AppendUint(codec.AppendInt(make([]byte, 0, 32), now.Wall), next)
+	value = codec.AppendUint(append(value, forBothClocks), uint64(now.Elapsed))
+	for _, older := range h.allCutoffs() {
 		if latest(now, older.until) != now {
 			value = append(value, older.encoded...)
 		}
 	}
-	return Entry{Key: horizonKey, Value: value, Version: b.Next}
+	return Entry{Key: horizonKey, Value: value, Version: next}
 }
 
 // horizonName is the one name that a client's key may not have.
@@ -107,7 +109,7 @@ var horizonKey = slices.Clip([]byte(horizonName))
 // IsHorizon reports whether key is the name under which a table stores its Horizon.
 func IsHorizon(key []byte) bool { return string(key) == horizonName }
 
-// ReadHorizon decodes what Advance returned.
+// ReadHorizon decodes what Advanced returned.
 func ReadHorizon(e Entry) *Horizon {
 	h := &Horizon{Seq: e.Version}
 	for r := codec.NewReader(e.Value); r.More() && r.Err() == nil; {

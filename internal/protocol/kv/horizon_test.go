@@ -96,11 +96,11 @@ func TestHoldsEndWholeAndOnTimeUnderAnyLeaders(t *testing.T) {
 }
 
 func TestAHorizonStaysSmallWithoutTheTimeOfDay(t *testing.T) {
-	b := newBasis()
-	for b.Now.Wall = 1e15; b.Next < 1000; b.Now = (Times{Elapsed: b.Now.Elapsed + 1000}) {
-		run(&b, (*Txn).advance)
+	var h *Horizon
+	for now, next := (Times{Wall: 1e15}), Seq(100); next < 1000; now, next = (Times{Elapsed: now.Elapsed + 1000}), next+1 {
+		h = ReadHorizon(h.Advanced(now, next))
 	}
-	if cutoffs := len(b.Horizon.cutoffs); cutoffs != 2 {
+	if cutoffs := len(h.cutoffs); cutoffs != 2 {
 		t.Errorf("it has %d cutoffs", cutoffs)
 	}
 }
@@ -110,8 +110,7 @@ func TestAnOldHorizonKeepsItsMeaning(t *testing.T) {
 	cutoff := func(until Wall, ownOnly bool, inherited Seq) []byte {
 		return codec.AppendUint(codec.AppendBool(codec.AppendUint(codec.AppendInt(nil, until), Seq(50)), ownOnly), inherited)
 	}
-	b := newBasis(Entry{Key: horizonKey, Value: append(cutoff(9_500_000, true, 20), cutoff(9_000_000, false, 0)...), Version: 50})
-	b.Horizon = b.Keys.Horizon()
+	h := ReadHorizon(Entry{Key: horizonKey, Value: append(cutoff(9_500_000, true, 20), cutoff(9_000_000, false, 0)...), Version: 50})
 	for range 2 {
 		for _, c := range []struct {
 			version Seq
@@ -122,11 +121,11 @@ func TestAnOldHorizonKeepsItsMeaning(t *testing.T) {
 			{30, 9_500_000 | unreservedBit, true}, {30, 9_500_004, false}, {30, 9_400_000 | foreignClockBit, false},
 			{60, 4, false}, {60, Date(4), false},
 		} {
-			if ended := b.Horizon.Ends(Entry{Version: c.version, Expiry: c.timer}); ended != c.ended {
+			if ended := h.Ends(Entry{Version: c.version, Expiry: c.timer}); ended != c.ended {
 				t.Errorf("ended is %v for %+v", ended, c)
 			}
 		}
-		run(&b, (*Txn).advance) // by a clock that is far behind
+		h = ReadHorizon(h.Advanced(Times{Wall: 1}, 100)) // by a clock that is far behind
 	}
 }
 

@@ -49,6 +49,7 @@ func newLedger(tx *Txn, pool []byte) ledger {
 	return ledger{tx: tx, pool: pool, present: Pools{tx}.present(), next: neverDue}
 }
 
+// dueAt returns a duration that is due at a reading of the elapsed clock, and reserves no room.
 func dueAt(due elapsed.Time) Timer { return newTimer(int64(due-elapsed.Grain), unreservedBit) }
 
 func (l *ledger) append(b []byte) []byte {
@@ -214,8 +215,8 @@ func (l *ledger) readNode(into []span, node uint64, after elapsed.Time) []span {
 
 // appendSpans encodes spans that are in the order of their times.
 func appendSpans(b []byte, spans []span) []byte {
-	const usualBytes = 6
-	b = slices.Grow(b, wordBytes+usualBytes*len(spans))
+	const firstBytes, usualBytes = 8, 6
+	b = slices.Grow(b, firstBytes+usualBytes*len(spans))
 	var before elapsed.Time
 	for _, s := range spans {
 		b, before = codec.AppendUint(codec.AppendInt(codec.AppendInt(b, s.due-before), s.sum), s.node), s.due

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -13,7 +14,7 @@ import (
 
 func lookUp(b *Basis, committed Seq, key []byte) (Sought, bool) {
 	l := Lookup{Keys: []Sought{{Key: key}}}
-	l.Hash(&b.Keys.hasher)
+	l.Hash(new(b.Keys.Hasher()))
 	if b.Keys.Approach(&l, false) {
 		b.Keys.Approach(&l, true)
 	}
@@ -30,16 +31,16 @@ func TestALookupAnswersAsATransactionWouldOrNotAtAll(t *testing.T) {
 		for range 30 {
 			b.Now = Times{Wall(times.Draw(t, "wall")), elapsed.Time(times.Draw(t, "elapsed"))}
 			tx.Begin(b)
-			if key := keyOf(keys.Draw(t, "written")); rapid.Bool().Draw(t, "deletes") {
+			if key := nameOf(keys.Draw(t, "written")); rapid.Bool().Draw(t, "deletes") {
 				tx.Delete(key)
 			} else {
 				value := bytes.Repeat([]byte{byte(b.Next)}, int(times.Draw(t, "length")/2))
-				tx.Set(key, value, rapid.SampledFrom([]Timer{0, Date(1500), newTimer(1500, 0)}).Draw(t, "timer"))
+				tx.Set(key, value, rapid.SampledFrom([]Timer{0, Date(1500), Duration(1500)}).Draw(t, "timer"))
 			}
 			commit(&b, &tx)
 
 			b.Now = Times{Wall(times.Draw(t, "wall")), elapsed.Time(times.Draw(t, "elapsed"))}
-			key, committed := keyOf(keys.Draw(t, "read")), b.Next-Seq(rapid.IntRange(1, 3).Draw(t, "behind"))
+			key, committed := nameOf(keys.Draw(t, "read")), b.Next-Seq(rapid.IntRange(1, 3).Draw(t, "behind"))
 			found, done := lookUp(&b, committed, key)
 			tx.Begin(b)
 			want, _ := tx.Get(key)
@@ -60,12 +61,21 @@ func TestALookupNeverTakesOneKeyForAnotherWithItsTag(t *testing.T) {
 		first, byTag[at] = byTag[at], second
 	}
 	for _, size := range []int{1, 2 * largeBytes} {
-		b := newBasis(Entry{Key: first, Value: make([]byte, size), Version: 1})
-		if found, done := lookUp(&b, 1, first); !done || len(found.Value) != size {
+		var keys Table
+		keys.Apply(Entry{Key: first, Value: make([]byte, size), Version: 1})
+		if found, done := findCommitted(&keys, first); !done || len(found.Value) != size {
 			t.Errorf("the stored key has %d bytes of %d, and done is %t", len(found.Value), size, done)
 		}
-		if found, done := lookUp(&b, 1, second); done && found.Version != 0 {
+		if found, done := findCommitted(&keys, second); done && found.Version != 0 {
 			t.Errorf("an absent key has %d bytes", len(found.Value))
 		}
 	}
+}
+
+func findCommitted(keys *Table, key []byte) (Sought, bool) {
+	l := Lookup{Keys: []Sought{{Key: key}}}
+	l.Hash(&keys.hasher)
+	keys.Find(&l, Warrant{LeasedUntil: mono.Never, Committed: math.MaxUint64})
+	l.Finish(1, 0, 1)
+	return l.Keys[0], l.Done
 }

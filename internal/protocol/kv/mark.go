@@ -31,6 +31,7 @@ type markNotes struct {
 	retakes bool
 }
 
+// readMark decodes an entry that IsMark.
 func readMark(e Entry) (m mark) {
 	r := e.fields()
 	m.base, m.guards, m.writer, m.intent = ReadEntry(&r), int(r.Uint()), r.Bytes(), ReadEntry(&r)
@@ -41,6 +42,7 @@ func readMark(e Entry) (m mark) {
 	return m
 }
 
+// entry encodes m.
 func (m mark) entry(version Seq) Entry {
 	key, f, noted := m.base.Key, markForm, notedMarkForm
 	if _, shown := m.base.Shown(); !shown {
@@ -56,11 +58,15 @@ func (m mark) entry(version Seq) Entry {
 	return Entry{Key: key, Value: value, Version: version, Kind: Marked}
 }
 
+// isWritten reports whether a part is to change the key.
 func (m mark) isWritten() bool { return len(m.writer) > 0 }
 
 // Parts is a transaction's view of the parts of undecided requests. A part is the marks that one request has put on
 // keys of one slot, and a hidden entry that lists them.
-type Parts struct{ *Txn }
+type Parts struct{ Raw }
+
+// PartsOf returns that view.
+func PartsOf(tx *Txn) Parts { return Parts{Raw{Txn: tx}} }
 
 var (
 	errPartExists = errors.New("that part has been prepared already")
@@ -81,10 +87,10 @@ const timeToCommit = 100_000
 func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte, age int64) (lasts int64) {
 	marks := ps.plan(make([]mark, 0, usualKeys), since, id, keys)
 	name := hiddenName(partForm, id)
-	if _, exists := ps.load(name); exists {
-		ps.refuse(errPartExists)
+	if _, exists := ps.Load(name); exists {
+		ps.Refuse(errPartExists)
 	}
-	if ps.blocked {
+	if ps.Blocked() {
 		return 0
 	}
 	for i := range marks {
@@ -92,30 +98,30 @@ func (ps Parts) Mark(since Savepoint, id, note []byte, keys [][]byte, age int64)
 			ps.noteClosing(&marks[i].base, &marks[i].intent)
 		}
 		if !ps.SpendOnRecord(len(marks[i].base.Value) + len(marks[i].intent.Value)) {
-			ps.refuse(ErrOverspent)
+			ps.Refuse(ErrOverspent)
 			return 0
 		}
 	}
 	limit := func(timer Timer, least int64) {
-		if left := max(timer.left(ps.basis.Now), least); timer != 0 {
+		if left := max(timer.left(ps.Basis().Now), least); timer != 0 {
 			lasts = min(cmp.Or(lasts, left), left)
 		}
 	}
 	for i := range marks {
 		limit(marks[i].base.Expiry, 1)
-		limit(Pools(ps).reliedOn(marks[i]), 1)
+		limit(ps.Pools().reliedOn(marks[i]), 1)
 		limit(marks[i].intent.Expiry, timeToCommit+2*age)
 	}
 	value := codec.AppendBytes(append(make([]byte, 0, 4+len(note)+len(keys)*(2+len(keys[0]))), byte(partForm)), note)
 	for i := range marks {
 		key := marks[i].base.Key
-		if at := ps.find(key); at >= 0 {
-			marks[i].base = ps.changes[at] // It is the pool of one of the claims.
+		if changed := ps.Changed(key); changed != nil {
+			marks[i].base = *changed // It is the pool of one of the claims.
 		}
-		ps.change(marks[i].entry(ps.basis.Next))
+		ps.Change(marks[i].entry(ps.Basis().Next))
 		value = codec.AppendBytes(value, key)
 	}
-	ps.change(Entry{Key: name, Value: value, Version: ps.basis.Next, Kind: Marked})
+	ps.Change(Entry{Key: name, Value: value, Version: ps.Basis().Next, Kind: Marked})
 	return lasts
 }
 
@@ -131,52 +137,46 @@ func (ps Parts) plan(room []mark, since Savepoint, id []byte, keys [][]byte) []m
 	marks := slices.Grow(room, len(keys))[:len(keys)]
 	for i, key := range keys {
 		// A pool's sums follow from its claims' marks.
-		if at := ps.find(key); at >= 0 && !ps.changes[at].isPool() {
-			marks[i] = mark{writer: id, intent: ps.changes[at]}
-			marks[i].retakes = ps.retaken[string(key)]
+		if changed := ps.Changed(key); changed != nil && !changed.isPool() {
+			marks[i] = mark{writer: id, intent: *changed}
+			marks[i].retakes = ps.Retakes(key)
 		}
 	}
 	ps.RollBack(since)
 	for i, key := range keys {
 		ps.join(&marks[i], key)
 	}
-	Pools(ps).countMarks(marks)
+	ps.Pools().countMarks(marks)
 	return marks
 }
 
 // join completes a new mark with what its key holds, or blocks the transaction.
 func (ps Parts) join(m *mark, key []byte) {
-	shuns := writing
-	if m.isWritten() {
-		shuns = marking
-	}
-	m.base, _ = ps.load(key)
+	m.base, _ = ps.Load(key)
 	if m.base.Key = key; m.base.isMark() {
 		others := readMark(m.base)
 		if m.base, m.guards, m.decidedBy = others.base, others.guards, others.decidedBy; others.isWritten() || m.isWritten() {
-			ps.block(key, shuns)
+			ps.WaitToMark(key, m.isWritten())
 		}
 	}
 	if m.base.isPool() {
 		// Settling a claim must be able to change its pool, so only the claim's own part may have marked that.
-		var p pool
-		if p.read(ps.Txn, m.base); p.isUndecided() {
-			ps.block(key, inPool)
-		}
+		ps.WaitForClaims(m.base)
 	}
 	if !m.isWritten() {
 		m.guards++
 	}
-	m.holdDate(&ps.basis)
+	holdDate(m, ps.Basis())
 }
 
 // CheckKey refuses if a part exists, and the key is not one of its own.
 func (ps Parts) CheckKey(id, key []byte) {
-	if e, exists := ps.load(hiddenName(partForm, id)); exists && !slices.ContainsFunc(keysOfPart(e), func(k []byte) bool { return bytes.Equal(k, key) }) {
-		ps.refuse(errOtherPart)
+	if e, exists := ps.Load(hiddenName(partForm, id)); exists && !slices.ContainsFunc(keysOfPart(e), func(k []byte) bool { return bytes.Equal(k, key) }) {
+		ps.Refuse(errOtherPart)
 	}
 }
 
+// keysOfPart returns the keys that a part's entry lists.
 func keysOfPart(e Entry) [][]byte {
 	keys, r := make([][]byte, 0, usualKeys), e.fields()
 	for r.Bytes(); r.More(); {
@@ -210,20 +210,20 @@ func IntentsOf(part Entry, keys *Table) (intents []Intent) {
 // The keys get the versions of earlier writes, so a read need not wait for this one to commit. That is safe, since the
 // request's fate is final: were this write lost, the marks would be settled in the same way again.
 func (ps Parts) Settle(id []byte, committed bool) {
-	ps.urgency = Settling
-	part, exists := ps.load(hiddenName(partForm, id))
+	ps.SetUrgency(Settling)
+	part, exists := ps.Load(hiddenName(partForm, id))
 	if !exists {
 		return
 	}
-	ps.change(Entry{Key: part.Key})
+	ps.Change(Entry{Key: part.Key})
 	placed := ps.announce(part.Key, committed)
 	keys := keysOfPart(part)
 	marked := slices.Grow(make([]Entry, 0, usualKeys), len(keys))[:len(keys)]
 	for i, key := range keys {
-		marked[i], _ = ps.load(key)
+		marked[i], _ = ps.Load(key)
 		// Pools must be out of their marks before any claim is counted.
 		if m := readMark(marked[i]); m.base.isPool() {
-			ps.change(m.base)
+			ps.Change(m.base)
 		}
 	}
 	var replacingPools []Entry
@@ -231,31 +231,31 @@ func (ps Parts) Settle(id []byte, committed bool) {
 		m := readMark(old)
 		e, applies := m.base, committed && m.isWritten()
 		if m.guards--; m.guards > 0 {
-			ps.change(m.entry(ps.basis.Next))
+			ps.Change(m.entry(ps.Basis().Next))
 			continue
 		}
 		if applies {
 			e = m.intent
-			Pools(ps).noteTake(m, placed && m.takesAt(part.Version))
+			ps.Pools().noteTake(m, placed && m.takesAt(part.Version))
 		}
 		if ps.endedWhileMarked(e) {
 			e = Entry{Key: e.Key}
 		}
-		Pools(ps).recount(old, e)
+		ps.Pools().recount(old, e)
 		if !m.base.isPool() {
-			ps.change(e)
+			ps.Change(e)
 		} else if !e.isPool() {
 			replacingPools = append(replacingPools, e)
 		}
 	}
 	for _, e := range replacingPools {
-		ps.change(e)
+		ps.Change(e)
 	}
 }
 
 // endedWhileMarked never needs the time of day, since settling must work without.
 func (ps Parts) endedWhileMarked(e Entry) bool {
-	return e.Expiry != 0 && (e.Expiry.IsDuration() || ps.basis.Horizon.Ends(e)) && ps.ended(e)
+	return e.Expiry != 0 && (e.Expiry.IsDuration() || ps.Basis().Horizon.Ends(e)) && ps.Ended(e)
 }
 
 // PartNote returns the note of a part's entry, or false for any other entry.

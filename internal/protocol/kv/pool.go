@@ -146,6 +146,7 @@ type claim struct {
 	pool     []byte
 }
 
+// readClaim decodes a claim's entry.
 func readClaim(e Entry) claim {
 	if e.form() != claimForm {
 		return claim{}
@@ -165,7 +166,7 @@ func (ps Pools) claimTimer(t Timer) Timer {
 	if t == 0 {
 		return 0
 	}
-	return newTimer(max(t.end(), int64(ps.present())), unreservedBit)
+	return Duration(max(elapsed.Time(t.end()), ps.present())).unreserved()
 }
 
 // replace stores a change of a key that is or becomes a claim.

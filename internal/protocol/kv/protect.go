@@ -61,7 +61,7 @@ func (tx *Txn) record(key []byte) (Entry, bool) {
 	if tx.draft != nil {
 		return tx.draft.fetchRecord(key)
 	}
-	if tx.basis.Keys.records.entries > 0 {
+	if tx.basis.Keys.HasRecords() {
 		if e, _ := tx.basis.get(key, hashAmong(tx.Hints, key)); e.Kind != Plain {
 			return tx.load(key)
 		}
@@ -71,7 +71,7 @@ func (tx *Txn) record(key []byte) (Entry, bool) {
 
 // mayMeetRecords is false for nearly every transaction, whose writes then look nothing up.
 func (tx *Txn) mayMeetRecords() bool {
-	return tx.madeRecords || tx.draft != nil || tx.basis.Queue != nil || tx.basis.Keys.records.entries > 0
+	return tx.madeRecords || tx.draft != nil || tx.basis.Queue != nil || tx.basis.Keys.HasRecords()
 }
 
 // write is Set and Delete.

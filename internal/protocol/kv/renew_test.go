@@ -20,12 +20,12 @@ func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
 		tx.Set([]byte("guarded"), value, 0)
 		Pools{tx}.SetCapacity(pool, 10)
 		Pools{tx}.Take(pool, []byte("claim"), 3, NoCapacity, tx.After(1e9))
-		Decisions{tx}.Commit([]byte("attempt"), nil)
+		DecisionsOf(tx).Commit([]byte("attempt"), nil)
 	})
 	run(func(tx *Txn) {
 		since := tx.Save()
 		tx.Set([]byte("undecided"), value, 0)
-		Parts{tx}.Mark(since, part, nil, [][]byte{[]byte("guarded"), []byte("undecided")}, 0)
+		PartsOf(tx).Mark(since, part, nil, [][]byte{[]byte("guarded"), []byte("undecided")}, 0)
 	})
 	b.Now.Elapsed += 1e6
 	b.Keys.Apply(b.Advance())
@@ -36,7 +36,7 @@ func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
 		e, _ = b.Horizon.Renewed(e, FirstSeq(7))
 		b.Keys.Apply(e)
 	}
-	run(func(tx *Txn) { Parts{tx}.Settle(part, true) })
+	run(func(tx *Txn) { PartsOf(tx).Settle(part, true) })
 	run(func(tx *Txn) {
 		for _, key := range []string{"held", "guarded", "undecided", "pool", "claim"} {
 			if e, _ := tx.Get([]byte(key)); e.Version != FirstSeq(7) {
@@ -49,7 +49,7 @@ func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
 		if sums, _ := (Pools{tx}).Sums(pool); sums != (Sums{Capacity: 10, Held: 3}) {
 			t.Errorf("the pool has %+v", sums)
 		}
-		if fate, _ := (Decisions{tx}).Fate([]byte("attempt"), Ticket{}); fate != Lost {
+		if fate, _ := (DecisionsOf(tx)).Fate([]byte("attempt"), Ticket{}); fate != Lost {
 			t.Errorf("a commit from before the loss has the fate %d", fate)
 		}
 	})

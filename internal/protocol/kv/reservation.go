@@ -1,14 +1,14 @@
 package kv
 
 // Reserve has the next Mark treat an absent key as written, so that nobody can read it.
-func (ps Parts) Reserve(key []byte) { ps.change(Entry{Key: key}) }
+func (ps Parts) Reserve(key []byte) { ps.Change(Entry{Key: key}) }
 
 // Redeem releases a part, and reports whether it was there. Unlike Settle, it leaves the rest of the write under every limit.
 func (ps Parts) Redeem(id []byte) bool {
-	_, exists := ps.load(hiddenName(partForm, id))
-	if urgency := ps.urgency; exists {
+	_, exists := ps.Load(hiddenName(partForm, id))
+	if urgency := ps.Urgency(); exists {
 		ps.Settle(id, false)
-		ps.urgency = urgency
+		ps.SetUrgency(urgency)
 	}
 	return exists
 }

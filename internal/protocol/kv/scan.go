@@ -22,7 +22,7 @@ func (ns Names) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
 	tx.depends, left = tx.basis.Next-1, limit
 	next = tx.basis.Keys.Scan(cursor, limit, func(e Entry) {
 		left--
-		inDoubt := e.mayComeOrGo(tx)
+		inDoubt := tx.mayComeOrGo(&e)
 		if (inDoubt || tx.basis.holdsBack(e.Expiry)) && ns.Wanted != nil && !ns.Wanted(e.Key) {
 			return
 		}
@@ -43,7 +43,7 @@ func (ns Names) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
 }
 
 // mayComeOrGo reports whether it hangs on an undecided request if the key is present.
-func (e *Entry) mayComeOrGo(tx *Txn) bool {
+func (tx *Txn) mayComeOrGo(e *Entry) bool {
 	if e.Kind == Plain {
 		return false
 	}

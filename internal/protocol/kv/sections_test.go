@@ -38,7 +38,7 @@ func TestLargePagesGiveUpExactlyTheKeysThatAreDue(t *testing.T) {
 				delete(dues, key)
 			}
 		}
-		after := ReadHorizon((&Basis{Now: Times{Elapsed: now}, Next: 2}).Advance())
+		after := ReadHorizon(new(Horizon).Advanced(Times{Elapsed: now}, 2))
 		table.Ending(before, after).Visit(new(Searched), func(key []byte) { ended[string(key)]++ })
 		if found := sweep(table, now); !maps.Equal(found, want) || !maps.Equal(ended, want) {
 			t.Fatalf("at %d, %d keys are due, but %d were found and %d ended", now, len(want), len(found), len(ended))

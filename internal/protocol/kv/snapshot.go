@@ -12,7 +12,7 @@ type Snapshot struct {
 	pages   []page
 	digest  Digest
 	horizon *Horizon
-	// now is zero unless a leader took the snapshot, with Basis.Snapshot.
+	// now is zero unless a leader took the snapshot, with SnapshotAt.
 	now Times
 	// timed is set if an entry may have a duration.
 	timed bool
@@ -25,30 +25,42 @@ func (t *Table) Snapshot() Snapshot {
 }
 
 // Snapshot returns the leader's keys together with its clocks. It writes nothing, so keys whose time is up may be Present.
-func (b Basis) Snapshot() Snapshot {
-	s := b.Keys.Snapshot()
-	s.now, s.timed = b.Now, b.Keys.HasDurations()
+func (b Basis) Snapshot() Snapshot { return b.Keys.SnapshotAt(b.Now) }
+
+// SnapshotAt is Snapshot together with a leader's clocks.
+func (t *Table) SnapshotAt(now Times) Snapshot {
+	s := t.Snapshot()
+	s.now, s.timed = now, t.HasDurations()
 	return s
 }
 
-// Snapshot returns the table, without this transaction's own changes.
-func (tx *Txn) Snapshot() Snapshot {
-	s := tx.basis.Snapshot()
-	s.horizon = tx.readEverything()
+// Under returns the snapshot with a later horizon.
+func (s Snapshot) Under(h *Horizon) Snapshot {
+	s.horizon = h
 	return s
 }
+
+// Frozen returns a copy of the table that may only be read. Like Snapshot, it counts as a change of t.
+func (t *Table) Frozen() *Table {
+	pages := t.directory.share()
+	frozen := *t
+	frozen.directory.setPages(pages)
+	return &frozen
+}
+
+// Snapshot returns the table, without this transaction's own changes.
+func (tx *Txn) Snapshot() Snapshot { return tx.basis.Snapshot().Under(tx.readEverything()) }
 
 // Freeze returns a basis for reading the keys as they are now, later and without a lock. What is read
 // from it may be shown once this transaction's result may.
 func (tx *Txn) Freeze() Basis {
-	s, b := tx.Snapshot(), &tx.basis
-	keys := *b.Keys
-	keys.directory.setPages(s.pages)
+	b := &tx.basis
+	keys, horizon := b.Keys.Frozen(), tx.readEverything()
 	tx.readsEverything = false // The copy has the marks, which block whoever meets them.
 	if b.Queue.waitsForMarks(tx) {
 		tx.errand = peeks // A run on the copy would be blocked, so the request is not done.
 	}
-	return Basis{Keys: &keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now, Horizon: s.horizon, CommittedHorizon: s.horizon}
+	return Basis{Keys: keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now, Horizon: horizon, CommittedHorizon: horizon}
 }
 
 // readEverything makes the result wait for every write so far, and returns the horizon that goes
@@ -56,7 +68,7 @@ func (tx *Txn) Freeze() Basis {
 func (tx *Txn) readEverything() *Horizon {
 	b := &tx.basis
 	tx.depends, tx.readsEverything = b.Next-1, true
-	tx.needsWall = tx.needsWall || b.Keys.dates > 0
+	tx.needsWall = tx.needsWall || b.Keys.HasDates()
 	if !b.Now.Reaches(b.Keys.NextExpiry()) {
 		return b.Horizon
 	}
@@ -98,9 +110,11 @@ type Census struct {
 }
 
 // Census counts the keys that are present, without this transaction's own changes.
-func (tx *Txn) Census() Census {
-	t := tx.basis.Keys
-	c := Census{stored: t.ClientKeys(), doubtful: Snapshot{horizon: tx.readEverything()}}
+func (tx *Txn) Census() Census { return tx.basis.Keys.Census(tx.readEverything()) }
+
+// Census counts the keys that are present under a horizon. Like Snapshot, it counts as a change of the table.
+func (t *Table) Census(h *Horizon) Census {
+	c := Census{stored: t.ClientKeys(), doubtful: Snapshot{horizon: h}}
 	if latest := c.doubtful.horizon.latest(); latest.Reaches(t.NextExpiry()) {
 		c.doubtful.pages = t.directory.shareDue(latest)
 	}

@@ -58,18 +58,22 @@ func newTimer(end, flags int64) Timer {
 // Date returns a timer that ends at a time of day, rounded up to a multiple of four microseconds.
 func Date(end Wall) Timer { return newTimer(max(int64(end), 1), dateBit) }
 
+// Duration returns a timer that ends at a reading of the elapsed clock, rounded up to a multiple of four microseconds.
+func Duration(end elapsed.Time) Timer { return newTimer(int64(end), 0) }
+
 // After returns a timer that lasts for so many microseconds. Unless that is positive, it has no time left.
 func (tx *Txn) After(microseconds int64) Timer {
 	if microseconds <= 0 {
-		return newTimer(0, 0)
+		return Duration(0)
 	}
 	now := int64(tx.basis.Now.Elapsed)
-	return newTimer(now+min(microseconds, LatestEnd-now), 0)
+	return Duration(elapsed.Time(now + min(microseconds, LatestEnd-now)))
 }
 
 // bits returns the time and the flags.
 func (t Timer) bits() int64 { return int64(max(t, ^t)) }
 
+// end returns the time that t names, on its own clock.
 func (t Timer) end() int64 { return t.bits() &^ flagBits }
 
 // IsDuration reports whether t is on the elapsed clock, and so has no need of the time of day.
@@ -97,6 +101,7 @@ func (t Timer) EndsAt(now Times) Wall {
 	return Wall(t.end())
 }
 
+// left returns how many microseconds t has to go.
 func (t Timer) left(now Times) int64 {
 	if t.IsDuration() {
 		return t.end() - int64(now.Elapsed)

@@ -8,7 +8,8 @@ import (
 
 func TestEachKindOfTimerEndsByItsOwnClock(t *testing.T) {
 	const end, far = 5_000_000, 1e15
-	duration := newTimer(end, 0)
+	const foreignClockBit = 1 // in a timer of release 0.2
+	duration := Duration(end)
 	for name, c := range map[string]struct {
 		timer        Timer
 		now          Times

@@ -56,14 +56,19 @@ func (b *Basis) get(key []byte, hash uint64) (e Entry, stored bool) {
 
 // read is get in place, which spares copying the entry.
 func (b *Basis) read(key []byte, hash uint64, into *Entry) bool {
-	for i := range b.Replaced {
-		if old := &b.Replaced[i]; (hash == old.hash || hash == 0 || old.hash == 0) && bytes.Equal(old.Key, key) {
+	return b.Keys.Read(key, hash, b.Replaced, into)
+}
+
+// Read is Get in place, for the table as it was before some writes, which replaced the given entries, oldest first. The hash may be zero.
+func (t *Table) Read(key []byte, hash uint64, replaced []Entry, into *Entry) bool {
+	for i := range replaced {
+		if old := &replaced[i]; (hash == old.hash || hash == 0 || old.hash == 0) && bytes.Equal(old.Key, key) {
 			*into = *old
 			into.hash = 0
 			return !old.Deletes()
 		}
 	}
-	return b.Keys.get(key, hash, into)
+	return t.get(key, hash, into)
 }
 
 // Erasures remembers the seq of the last delete in each of a few classes of keys. With no

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"bytes"
+	"fmt"
 	"maps"
 	"testing"
 
@@ -35,7 +37,7 @@ func TestTransactionsMatchAMap(t *testing.T) {
 		stamps := func() (all [keys]Seq) {
 			for n := range all {
 				tx.Begin(b)
-				if all[n] = tx.Stamp(keyOf(n)); tx.Depends() < written[n] || tx.Depends() >= b.Next {
+				if all[n] = tx.Stamp(nameOf(n)); tx.Depends() < written[n] || tx.Depends() >= b.Next {
 					t.Fatalf("key %d was written at %d, but a read depends on %d", n, written[n], tx.Depends())
 				}
 			}
@@ -47,13 +49,13 @@ func TestTransactionsMatchAMap(t *testing.T) {
 			for range rapid.SampledFrom([]int{1, 5, 80}).Draw(t, "steps") {
 				n := rapid.IntRange(0, keys-1).Draw(t, "key")
 				value, present := draft[n]
-				if e, ok := tx.Get(keyOf(n)); ok != present || string(e.Value) != value {
+				if e, ok := tx.Get(nameOf(n)); ok != present || string(e.Value) != value {
 					t.Fatalf("key %d is %q, %v; want %q, %v", n, e.Value, ok, value, present)
 				}
 				if value = rapid.StringN(0, 2, -1).Draw(t, "value, or delete"); value != "" {
-					tx.Set(keyOf(n), []byte(value), 0)
+					tx.Set(nameOf(n), []byte(value), 0)
 					draft[n], touched[n] = value, true
-				} else if tx.Delete(keyOf(n)) != present {
+				} else if tx.Delete(nameOf(n)) != present {
 					t.Fatalf("Delete of key %d is not %v", n, present)
 				} else if present {
 					delete(draft, n)
@@ -79,25 +81,31 @@ func TestTransactionsMatchAMap(t *testing.T) {
 
 // A hint spares hashing its own key, and must not be taken for any other.
 func TestHintsChangeNoAnswer(t *testing.T) {
-	m := newModel()
+	hasher := NewHasher([32]byte{1})
+	keys, stored := NewTable(hasher), map[string]Entry{}
 	for n := range 4 {
-		m.set(n, 1, 0)
+		stored[string(nameOf(n))] = Entry{Key: nameOf(n), Value: []byte{byte(n)}, Version: Seq(n + 1)}
+		keys.Apply(stored[string(nameOf(n))])
 	}
-	change := Entry{Key: keyOf(3)}
+	change := Entry{Key: nameOf(3)}
 	names := []byte("123456789")
-	tx := Txn{Hints: []Hint{testHasher.Hint(0, names[:2], false), testHasher.Hint(0, names[:1], false), testHasher.Hint(0, names[8:], false)}}
-	tx.Begin(Basis{Keys: &m.Table, Settled: true})
+	tx := Txn{Hints: []Hint{hasher.Hint(0, names[:2], false), hasher.Hint(0, names[:1], false), hasher.Hint(0, names[8:], false)}}
+	tx.Begin(Basis{Keys: &keys, Settled: true})
 	for n := range 10 {
-		want, present := m.want[string(keyOf(n))]
-		if got, ok := tx.Get(names[max(n-1, 0):n]); ok != present || !same(got, want) {
+		want, present := stored[string(nameOf(n))]
+		if got, ok := tx.Get(names[max(n-1, 0):n]); ok != present || !got.Equal(want) {
 			t.Errorf("key %d is %+v, want %+v", n, got, want)
 		}
 	}
 	var old Entry
-	if m.Before(&change, &old); !same(old, m.want["3"]) {
+	if keys.Before(&change, &old); !old.Equal(stored["3"]) {
 		t.Errorf("the change would replace %+v", old)
 	}
-	m.Apply(change)
-	delete(m.want, "3")
-	m.check(t)
+	digest := keys.Digest()
+	if keys.Apply(change); keys.Len() != 3 || keys.Digest() != digest-hasher.Digest(stored["3"]) {
+		t.Errorf("the delete has left %d keys, or the wrong ones", keys.Len())
+	}
 }
+
+// nameOf returns an empty name for zero.
+func nameOf(n int) []byte { return bytes.TrimPrefix(fmt.Append(nil, n), []byte("0")) }

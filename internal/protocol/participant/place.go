@@ -9,7 +9,7 @@ import (
 func Place(tx *kv.Txn, p basket.Part) basket.Placing {
 	placing := basket.Placing{Version: uint64(tx.Version())}
 	for _, p.Number = range append([]uint64{p.Number}, p.With...) {
-		if (kv.Parts{Txn: tx}).Place(p.Name()) {
+		if (kv.PartsOf(tx)).Place(p.Name()) {
 			placing.Numbers = append(placing.Numbers, p.Number)
 		}
 	}

@@ -78,7 +78,7 @@ func (m *Message) Run(tx *kv.Txn) {
 		}
 		return
 	}
-	decisions, id, ticket := kv.Decisions{Txn: tx}, m.Part.ID[:], ticketOf(m.Part.Attempt)
+	decisions, id, ticket := kv.DecisionsOf(tx), m.Part.ID[:], ticketOf(m.Part.Attempt)
 	fate, note := decisions.Fate(id, ticket)
 	r := codec.NewReader(note)
 	commit := basket.ReadCommit(&r)

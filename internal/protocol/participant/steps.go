@@ -13,7 +13,7 @@ func Open(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 	if saved, found := savedResult(tx, request, d); found {
 		return saved
 	}
-	decisions := kv.Decisions{Txn: tx}
+	decisions := kv.DecisionsOf(tx)
 	t := decisions.Ticket()
 	return basket.Ruling{Standing: basket.Begun, Generation: t.Generation, Epoch: t.Epoch, Until: int64(t.Until), Now: int64(decisions.Elapsed()),
 		Result: basket.Result{Failed: basket.TakesReservations}}
@@ -25,13 +25,13 @@ func ticketOf(a basket.Attempt) kv.Ticket {
 
 // redeem takes an attempt's reservation away, and reports whether it had one.
 func redeem(tx *kv.Txn, a basket.Attempt) bool {
-	return kv.Parts{Txn: tx}.Redeem(basket.Part{Attempt: a, Place: basket.Place{Number: basket.Reservation}}.Name())
+	return kv.PartsOf(tx).Redeem(basket.Part{Attempt: a, Place: basket.Place{Number: basket.Reservation}}.Name())
 }
 
 // Decide stores a decision and its reply, unless the attempt is aborted or the request has a reply already.
 // It may be repeated. An attempt that it has once turned down never commits.
 func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
-	decisions, commits := kv.Decisions{Txn: tx}, len(d.Places) > 0
+	decisions, commits := kv.DecisionsOf(tx), len(d.Places) > 0
 	fate, _ := decisions.Fate(d.ID[:], ticketOf(d.Attempt))
 	if fate == kv.Committed {
 		return basket.Ruling{Standing: basket.Accepted}
@@ -66,14 +66,14 @@ func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 
 // Forget deletes a commit.
 func Forget(tx *kv.Txn, _ []byte, d *basket.Decision) basket.Ruling {
-	kv.Decisions{Txn: tx}.Forget(d.ID[:])
+	kv.DecisionsOf(tx).Forget(d.ID[:])
 	return basket.Ruling{Standing: basket.Accepted}
 }
 
 // Settle takes a part's marks away. It applies the other parts of a commit in the same write, if they are in this
 // ensemble, so that whoever reads or watches the whole of that sees no half of the request. Only huge ones are left.
 func Settle(tx *kv.Txn, p basket.Part, committed bool) {
-	parts, own := kv.Parts{Txn: tx}, p.Number
+	parts, own := kv.PartsOf(tx), p.Number
 	if p.Turn > 0 && !committed {
 		turn := tx.TurnOf(p.Request(), p.Slot, 0)
 		if turn.NeedPart(p.Name()); turn.HasOnlyAge(p.Age) {

@@ -120,7 +120,7 @@ type Verdict struct {
 // Run implements kv.Op.
 func (v *Verdict) Run(tx *kv.Txn) {
 	tx.Urge(kv.Settling)
-	decisions := kv.Decisions{Txn: tx}
+	decisions := kv.DecisionsOf(tx)
 	fate, _ := decisions.Fate(v.ID[:], ticketOf(v.Attempt))
 	v.Contradicted = fate != kv.Lost && v.Apply != (fate == kv.Committed)
 	switch {

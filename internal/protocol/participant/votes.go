@@ -38,7 +38,7 @@ func Check(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 	}
 	result := rehearse(tx, clauses)
 	if result.Applied() && b.errand != basket.NoErrand {
-		kv.Parts{Txn: tx}.TryMark(before, p.Name(), keysOf(nil, clauses))
+		kv.PartsOf(tx).TryMark(before, p.Name(), keysOf(nil, clauses))
 	}
 	if tx.RollBack(before); !result.Applied() && !tx.Blocked() {
 		return basket.Vote{Result: basket.Result{Failed: result.Failed, Error: result.Error}}
@@ -61,8 +61,8 @@ func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 	if passes && !isBehind {
 		var note [64]byte
 		stored, keys := basket.Part{Attempt: p.Attempt, Place: p.Place}, keysOf(make([][]byte, 0, 16), clauses)
-		vote.Lasts = kv.Parts{Txn: tx}.Mark(before, p.Name(), stored.Append(note[:0]), keys, p.Age.Microseconds())
-		if !tx.Blocked() && (kv.Parts{Txn: tx}).WritesWatched(keys) {
+		vote.Lasts = kv.PartsOf(tx).Mark(before, p.Name(), stored.Append(note[:0]), keys, p.Age.Microseconds())
+		if !tx.Blocked() && (kv.PartsOf(tx)).WritesWatched(keys) {
 			vote.AskForPlace(b.SyncTime())
 		}
 	}
@@ -168,7 +168,7 @@ func reserve(tx *kv.Txn, clauses []basket.Clause) basket.Result {
 	if _, present := tx.Get(clauses[0].Key); present || len(clauses) > 1 || clauses[0].Verb != basket.Delete {
 		return basket.Result{Failed: 1}
 	}
-	kv.Parts{Txn: tx}.Reserve(clauses[0].Key)
+	kv.PartsOf(tx).Reserve(clauses[0].Key)
 	return basket.Result{}
 }
 

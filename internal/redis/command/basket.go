@@ -110,7 +110,7 @@ func settle(committed bool) execFunc {
 	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 		p, err := readPart(args)
 		if err == nil {
-			kv.Parts{Txn: tx}.CheckKey(p.Name(), args[1])
+			kv.PartsOf(tx).CheckKey(p.Name(), args[1])
 			participant.Settle(tx, p, committed)
 			out.Text("")
 		}
@@ -121,7 +121,7 @@ func settle(committed bool) execFunc {
 func place(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	p, err := readPart(args)
 	if err == nil {
-		kv.Parts{Txn: tx}.CheckKey(p.Name(), args[1])
+		kv.PartsOf(tx).CheckKey(p.Name(), args[1])
 		placing := participant.Place(tx, p)
 		out.Bulk(placing.Append(nil))
 	}

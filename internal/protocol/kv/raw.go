@@ -1,0 +1,54 @@
+package kv
+
+// Raw is a transaction's view of the entries as they are stored. It passes by the checks that keep commands from
+// damaging marks, pools and saved replies, so it is only for package marks.
+type Raw struct{ *Txn }
+
+// Basis returns what the transaction was begun with.
+func (r Raw) Basis() *Basis { return &r.basis }
+
+// Pools returns the transaction's view of those.
+func (r Raw) Pools() Pools { return Pools(r) }
+
+// Load is Get for the entry as it is stored, and not as it is Shown.
+func (r Raw) Load(key []byte) (Entry, bool) { return r.load(key) }
+
+// Change sets or deletes an entry of any kind.
+func (r Raw) Change(e Entry) { r.change(e) }
+
+// Changed returns the transaction's own change of a key, or nil. It is valid until the next change.
+func (r Raw) Changed(key []byte) *Entry {
+	if at := r.find(key); at >= 0 {
+		return &r.changes[at]
+	}
+	return nil
+}
+
+// Ended reports whether an entry's timer has run out, and advances the horizon if that is needed to say so.
+func (r Raw) Ended(e Entry) bool { return r.ended(e) }
+
+// Refuse gives a reason for TakeRefusal.
+func (r Raw) Refuse(why error) { r.refuse(why) }
+
+// SetUrgency is Urge, but may lower the urgency too.
+func (r Raw) SetUrgency(u Urgency) { r.urgency = u }
+
+// Retakes reports whether the transaction has deleted a claim, and taken an equal one under the same key.
+func (r Raw) Retakes(key []byte) bool { return r.retaken[string(key)] }
+
+// WaitToMark blocks the transaction until it can mark a key, either to change it or to keep it as it is.
+func (r Raw) WaitToMark(key []byte, writes bool) {
+	if writes {
+		r.block(key, marking)
+	} else {
+		r.block(key, writing)
+	}
+}
+
+// WaitForClaims blocks the transaction if any claim of a pool is marked.
+func (r Raw) WaitForClaims(stored Entry) {
+	var p pool
+	if p.read(r.Txn, stored); p.isUndecided() {
+		r.block(stored.Key, inPool)
+	}
+}

@@ -241,7 +241,7 @@ func (c *Call) begin(deadline instant) {
 	c.Cost = 0
 	c.attempt = attempt{deadline: deadline}
 	if c.kind == kindOther && c.named != nil {
-		*c.named = named{doubt: admission.Doubt{Keep: c.named.doubt.Keep}}
+		*c.named = named{doubt: admission.RetryState{Keep: c.named.doubt.Keep}}
 	}
 	if c.kind == 0 || c.slot < 0 {
 		c.invalid = errNoKeys

@@ -18,7 +18,7 @@ type named struct {
 	several basket.Several
 
 	// The rest is for any other. client is nil until it has been sent, and unknown until a copy has had that outcome.
-	doubt   admission.Doubt
+	doubt   admission.RetryState
 	client  *Client
 	unknown error
 }
@@ -36,12 +36,12 @@ func (c *Call) recognize(command string) {
 	}
 	if isOnce {
 		name, _, _ := basket.ParseName(args)
-		c.named = &named{doubt: admission.Doubt{Keep: name.Keep}}
+		c.named = &named{doubt: admission.RetryState{Keep: name.Keep}}
 	} else if request, several, err := basket.ParseAny(args); err == nil && request.Spans() {
 		// Steps go on after the call is done, so it gives its arguments away.
 		c.kind, c.request, c.named = kindSpan, nil, &named{request: request, several: several}
 	} else if err == nil {
-		c.named = &named{doubt: admission.Doubt{Keep: request.Keep}}
+		c.named = &named{doubt: admission.RetryState{Keep: request.Keep}}
 	}
 }
 

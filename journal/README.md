@@ -3,6 +3,10 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Entries say what was
 true when they were written; [docs/](../docs) says what is true now. "The brief" is the statement of needs from which the project began.
 
+| Release 0.5.0 | |
+|---|---|
+| [three-packages](three-packages.md) | splitting `kv` into the table, transactions and marks; why two caps on size were removed |
+
 | The protocol | |
 |---|---|
 | [approach](approach.md) | riak_ensemble, Vertical Paxos, why there is no log, what the root decides |

@@ -15,6 +15,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 const (
@@ -43,7 +44,7 @@ type Leaders struct {
 	// Closed has the slots that wait for `tutti open`.
 	Closed backup.Slots `json:"closed_slots,omitempty"`
 	// Time is the fleet's time of day, or zero if the node does not know it.
-	Time kv.Wall `json:"time,omitzero"`
+	Time table.Wall `json:"time,omitzero"`
 }
 
 func (s *Server) leaders(*http.Request) (*Leaders, error) {
@@ -97,7 +98,7 @@ func (op *importOp) Run(tx *kv.Txn) {
 		op.err = errNewEpoch
 		return
 	}
-	op.err = asRefusal(backup.Entries(op.Entries, func(e kv.Entry) error {
+	op.err = asRefusal(backup.Entries(op.Entries, func(e table.Entry) error {
 		tx.Restore(e)
 		return tx.TakeRefusal()
 	}))

@@ -27,7 +27,7 @@ func clearanceOf(n *node.Node) *clearance {
 	if c.Generation != 0 {
 		served, doubts := node.Doubts(n)
 		slices.Sort(served)
-		c.Searched, c.Unresolved = served, slices.ContainsFunc(doubts, func(d participant.Doubt) bool { return len(d.Places) > 0 })
+		c.Searched, c.Unresolved = served, slices.ContainsFunc(doubts, func(d participant.Orphan) bool { return len(d.Places) > 0 })
 	}
 	return c
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/rpc"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // fakeNode answers every request with what says points to at the time, or fails if that is nil.
@@ -51,7 +51,7 @@ func clientOf(t *testing.T, nodes ...address.Address) *Client {
 
 func TestABackupFindsTheTimeThoughItsFirstNodeHasNone(t *testing.T) {
 	then := time.Now().Add(-8 * time.Hour)
-	timeless, knowing := new(Leaders), &Leaders{Time: kv.Wall(then.UnixMicro())}
+	timeless, knowing := new(Leaders), &Leaders{Time: table.Wall(then.UnixMicro())}
 	nodes := []address.Address{fakeNode(t, &timeless), fakeNode(t, &knowing)}
 	transfer := &Transfer{Leaders: &Leaders{Nodes: nodes}, caller: clientOf(t, nodes[0]).caller}
 	if got := transfer.Clock(t.Context())(); got.Sub(then).Abs() > time.Hour {

@@ -21,9 +21,9 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/cut"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // This file is the node that coordinates a cut: see package cut. It reserves every node, reads their clocks, chooses
@@ -47,7 +47,7 @@ type madeCut struct {
 	// Holders has an index into Nodes for each ensemble.
 	Holders []int `json:"holders"`
 	// Time is the fleet's time of day at the instant, or zero if the coordinator does not know it.
-	Time kv.Wall `json:"time,omitzero"`
+	Time table.Wall `json:"time,omitzero"`
 	// Age is how long after the instant the coordinator had all its answers.
 	Age time.Duration `json:"age"`
 	// Version is as in Leaders, but from after the instant.
@@ -70,7 +70,7 @@ type cutter struct {
 // coordinator is what an attempt needs of its own node.
 type coordinator interface {
 	Now() mono.Time
-	TimeOfDay() kv.Wall
+	TimeOfDay() table.Wall
 	Meta() *meta.State
 	Routes() *meta.Routes
 	Ensembles() int
@@ -174,7 +174,7 @@ func (c *cutting) attempt(ctx context.Context, lateness int) (*madeCut, error) {
 	// The time is read now, since a silent node may keep the coordinator waiting for seconds after the instant.
 	wall := c.node.TimeOfDay()
 	if wall != 0 {
-		wall += kv.Wall(notice.Microseconds())
+		wall += table.Wall(notice.Microseconds())
 	}
 	c.each(ctx, notice+3*lease, func(ctx context.Context, p *cutPart) error {
 		ctx, stop := c.untilDeposed(ctx, p)
@@ -288,7 +288,7 @@ func (c *cutting) call(ctx context.Context, p *cutPart, more time.Duration, call
 	p.err = call(ctx, p)
 }
 
-func (c *cutting) collect(instant mono.Time, wall kv.Wall) (*madeCut, error) {
+func (c *cutting) collect(instant mono.Time, wall table.Wall) (*madeCut, error) {
 	made := &madeCut{cutName: cutName{c.ID}, Time: wall, Age: c.node.Now().Sub(instant), Holders: slices.Repeat([]int{-1}, c.node.Ensembles())}
 	for _, p := range c.parts {
 		if p.err != nil {

@@ -7,14 +7,14 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // At the first look 10 writes are committed, of which n4 holds 9 and n5 holds 3. By the next, n4 holds 19 of 20.
 func TestHealthyWaitsForTheWritesThatWereCommittedAtTheFirstLook(t *testing.T) {
-	later := func(epoch uint64, n5Holds kv.Seq, behind ...quorum.NodeID) []lead {
+	later := func(epoch uint64, n5Holds table.Seq, behind ...quorum.NodeID) []lead {
 		debts := ensemble.Debts{{Member: 4, Holds: 19, Owes: 20}}
 		if len(behind) == 0 {
 			debts = append(debts, ensemble.Debt{Member: 5, Holds: n5Holds, Owes: 20})

@@ -12,9 +12,9 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // stillNode has one ensemble, which node 0 leads, and clocks that move only when they are told to.
@@ -26,8 +26,8 @@ type stillNode struct {
 var stillSince = time.Unix(1_800_000_000, 0)
 
 func (n *stillNode) Now() mono.Time { return mono.Time(0).Add(time.Duration(n.passed.Load())) }
-func (n *stillNode) TimeOfDay() kv.Wall {
-	return kv.Wall(stillSince.UnixMicro() + n.passed.Load()/1000)
+func (n *stillNode) TimeOfDay() table.Wall {
+	return table.Wall(stillSince.UnixMicro() + n.passed.Load()/1000)
 }
 func (n *stillNode) Meta() *meta.State  { return &meta.State{Cluster: &meta.Cluster{Lease: n.lease}} }
 func (*stillNode) Routes() *meta.Routes { return &meta.Routes{Leaders: make([]meta.Route, 1)} }

@@ -13,9 +13,9 @@ import (
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
@@ -94,7 +94,7 @@ type unsettled struct {
 type election struct {
 	ID       quorum.EnsembleID
 	Epoch    uint64
-	At       kv.Wall
+	At       table.Wall
 	Handover bool `json:",omitzero"`
 }
 

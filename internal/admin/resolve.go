@@ -50,7 +50,7 @@ type resolver struct{ *Server }
 type ownDoubts struct {
 	Generation uint32
 	Served     []quorum.EnsembleID
-	Doubts     []participant.Doubt
+	Doubts     []participant.Orphan
 }
 
 func (s resolver) own(*http.Request) (own ownDoubts, _ error) {
@@ -65,7 +65,7 @@ type inquest struct {
 	state     *meta.State
 	ensembles int
 	leaders   map[quorum.EnsembleID]*meta.Node
-	doubts    []participant.Doubt
+	doubts    []participant.Orphan
 }
 
 func (s resolver) inquire(ctx context.Context) (*inquest, error) {
@@ -129,7 +129,7 @@ func (s resolver) resolve(ctx context.Context, req resolveRequest) (done struct{
 	if unheard := q.unresolved().Unheard; unheard > 0 {
 		return done, fmt.Errorf("no verdict can be given now, because the request may have more keys in the ensembles that have not answered, which are %d; see `tutti status`", unheard)
 	}
-	if i := slices.IndexFunc(q.doubts, func(d participant.Doubt) bool { return hex.EncodeToString(d.ID[:]) == req.ID }); i >= 0 {
+	if i := slices.IndexFunc(q.doubts, func(d participant.Orphan) bool { return hex.EncodeToString(d.ID[:]) == req.ID }); i >= 0 {
 		err = s.deliver(ctx, q, participant.Verdict{Commit: q.doubts[i].Commit, Apply: req.Apply})
 	}
 	return done, err

@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Read runs an op from memory, without any lane's lock, and reports whether that settled it.
@@ -19,12 +20,12 @@ func (n *Node) Read(slot int, tx *kv.Txn, op kv.Op) bool {
 }
 
 // LookUp answers plain reads from memory, as far as it can.
-func (n *Node) LookUp(lookups []kv.Lookup, pass kv.Pass, arrived mono.Time) {
+func (n *Node) LookUp(lookups []table.Lookup, pass kv.Pass, arrived mono.Time) {
 	core.LookUp(n.core, lookups, pass, arrived)
 }
 
 // Prefetch prepares for requests that are about to be read or submitted.
-func (n *Node) Prefetch(hints []kv.Hint) { n.core.Prefetch(hints) }
+func (n *Node) Prefetch(hints []table.Hint) { n.core.Prefetch(hints) }
 
 // Submit starts requests, those of each ensemble in order. Any later Read or Submit of their keys takes effect
 // after them. Even if there are none, it sends what an earlier call has held back.
@@ -64,7 +65,9 @@ var submissions = sync.Pool{New: func() any { return new([mostLanes][]core.Submi
 
 // Behind reports whether writes are piling up, on their way to a majority or on this node's disk.
 // It takes no lock.
-func (n *Node) Behind() bool { return n.core.WaitingBytes() >= kv.MaxValueBytes || n.cfg.Store.Lags() }
+func (n *Node) Behind() bool {
+	return n.core.WaitingBytes() >= table.MaxValueBytes || n.cfg.Store.Lags()
+}
 
 // SinceFailover returns how long ago this node last took over an ensemble that had no leader. It takes no lock.
 func (n *Node) SinceFailover() time.Duration { return n.Now().Sub(n.core.ElectedAt()) }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
@@ -98,7 +98,7 @@ func (c *clock) Read() wallclock.Reading {
 		if c.wallOffset != nil {
 			system = system.Add(c.wallOffset())
 		}
-		r.System = kv.Wall(system.UnixMicro())
+		r.System = table.Wall(system.UnixMicro())
 		return r
 	}
 }

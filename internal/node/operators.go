@@ -11,6 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Self returns the node's id.
@@ -26,7 +27,7 @@ func (n *Node) Confirmed() bool { return n.core.Confirmed() }
 func (n *Node) UnixSecond() (uint32, error) { return n.core.UnixSecond() }
 
 // TimeOfDay returns the fleet's time, or zero if the node does not know it.
-func (n *Node) TimeOfDay() kv.Wall { return n.core.TimeOfDay() }
+func (n *Node) TimeOfDay() table.Wall { return n.core.TimeOfDay() }
 
 // Status describes the node and each of its peers.
 func (n *Node) Status() core.Status { return locked(n, n.core.Status) }
@@ -71,7 +72,7 @@ func (n *Node) RefoundRoot(ctx context.Context, r root.Refounding) error {
 }
 
 // Doubts is core.Doubts.
-func Doubts(n *Node) ([]quorum.EnsembleID, []participant.Doubt) {
+func Doubts(n *Node) ([]quorum.EnsembleID, []participant.Orphan) {
 	n.lock()
 	defer n.unlock()
 	return core.Doubts(n.core)
@@ -115,7 +116,7 @@ func locked[T any](n *Node, f func() T) T {
 }
 
 // Holdings counts what the node stores.
-func (n *Node) Holdings() kv.Holdings {
+func (n *Node) Holdings() table.Holdings {
 	s := n.Stats()
-	return kv.Holdings{Keys: s.ServedKeys, Timers: s.ServedTimers, Ensembles: s.Served, Bytes: s.KeyBytes, Limit: n.cfg.MemoryLimit}
+	return table.Holdings{Keys: s.ServedKeys, Timers: s.ServedTimers, Ensembles: s.Served, Bytes: s.KeyBytes, Limit: n.cfg.MemoryLimit}
 }

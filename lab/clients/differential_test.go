@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
@@ -180,7 +180,7 @@ func newGenerator(seed int) *generator {
 	g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
 	// Deleting a key spoils a WATCH on absent keys of its class, which Redis does not do. So
 	// the keys come from different classes.
-	var classes kv.Erasures
+	var classes table.Erasures
 	for i := 0; len(g.keys) < 4; i++ {
 		key := fmt.Sprintf("{%d}:%d", seed, i)
 		if used := classes.Of([]byte(key)); *used == 0 {

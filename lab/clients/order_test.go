@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func TestAClusterClientsPipelineKeepsItsOrderWhileLeadersChange(t *testing.T) {
@@ -29,7 +29,7 @@ func testOrder(t *testing.T, library buyerLibrary) {
 	for _, n := range s.nodes {
 		n.with(func() {
 			n.slowness = 100 * time.Microsecond // Each pipeline then meets handovers.
-			n.applied = func(e kv.Entry) {
+			n.applied = func(e table.Entry) {
 				mu.Lock()
 				defer mu.Unlock()
 				number, _ := strconv.Atoi(string(e.Value))

@@ -19,6 +19,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/gateway"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/lab/devtest"
@@ -69,11 +70,11 @@ type stubNode struct {
 
 	mu     sync.Mutex
 	routes *meta.Routes
-	table  kv.Table
+	table  table.Table
 	// writes counts those that have applied.
 	writes int
 	// applied, unless nil, is told of each change.
-	applied func(kv.Entry)
+	applied func(table.Entry)
 	// slowness is how long each request takes at least.
 	slowness time.Duration
 	// fate decides the outcome of a request, which applies if that is Done or Unknown.
@@ -128,16 +129,16 @@ func (n *stubNode) with(f func()) {
 	f()
 }
 
-func (n *stubNode) Self() quorum.NodeID                    { return n.id }
-func (n *stubNode) Now() mono.Time                         { return mono.Time(time.Since(n.born)) + 1 }
-func (n *stubNode) TimeOfDay() kv.Wall                     { return 1_800_000_000_000_000 }
-func (n *stubNode) Incarnation() quorum.Boot               { return quorum.Boot(n.id) }
-func (n *stubNode) Meta() *meta.State                      { return n.Routes().State }
-func (n *stubNode) Confirmed() bool                        { return true }
-func (*stubNode) Holdings() kv.Holdings                    { return kv.Holdings{} }
-func (n *stubNode) Prefetch([]kv.Hint)                     {}
-func (n *stubNode) LookUp([]kv.Lookup, kv.Pass, mono.Time) {}
-func (n *stubNode) Read(int, *kv.Txn, kv.Op) bool          { return false }
+func (n *stubNode) Self() quorum.NodeID                       { return n.id }
+func (n *stubNode) Now() mono.Time                            { return mono.Time(time.Since(n.born)) + 1 }
+func (n *stubNode) TimeOfDay() table.Wall                     { return 1_800_000_000_000_000 }
+func (n *stubNode) Incarnation() quorum.Boot                  { return quorum.Boot(n.id) }
+func (n *stubNode) Meta() *meta.State                         { return n.Routes().State }
+func (n *stubNode) Confirmed() bool                           { return true }
+func (*stubNode) Holdings() table.Holdings                    { return table.Holdings{} }
+func (n *stubNode) Prefetch([]table.Hint)                     {}
+func (n *stubNode) LookUp([]table.Lookup, kv.Pass, mono.Time) {}
+func (n *stubNode) Read(int, *kv.Txn, kv.Op) bool             { return false }
 
 func (n *stubNode) Routes() (r *meta.Routes) {
 	n.with(func() { r = n.routes })
@@ -155,7 +156,7 @@ func (n *stubNode) Submit(requests []*kv.Request) {
 		}
 		if outcome == kv.Done || outcome == kv.Unknown {
 			var tx kv.Txn
-			tx.Begin(kv.Basis{Keys: &n.table, Erasures: new(kv.Erasures), Next: kv.Seq(n.writes + 1), Now: kv.Times{Wall: 1_800_000_000_000_000}})
+			tx.Begin(kv.Basis{Keys: &n.table, Erasures: new(table.Erasures), Next: table.Seq(n.writes + 1), Now: table.Times{Wall: 1_800_000_000_000_000}})
 			req.Op.Run(&tx)
 			for _, change := range tx.Changes() {
 				if n.table.Apply(change); n.applied != nil {

@@ -16,16 +16,16 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/gossip"
 	"github.com/brightgate/tutti/internal/protocol/health"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/participant"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
 var types = []any{
 	meta.Cluster{}, meta.Node{}, meta.Ensemble{}, meta.Users{}, meta.Report{}, gossip.Message{},
-	kv.Entry{}, ensemble.Message{}, ensemble.WriteMessage{}, ensemble.AckMessage{}, core.Receipt{},
+	table.Entry{}, ensemble.Message{}, ensemble.WriteMessage{}, ensemble.AckMessage{}, core.Receipt{},
 	lease.Beat{}, health.Note{}, health.Stamp{}, wallclock.Question{}, wallclock.Answer{},
 	basket.Part{}, basket.Commit{}, basket.Vote{}, basket.Ruling{}, participant.Message{},
 }
@@ -53,7 +53,7 @@ func (e example) encode() (_ string, err error) {
 	switch v := value.(type) {
 	case meta.Record:
 		return hex.EncodeToString(meta.AppendRecord(nil, v, meta.RevisionOf(v))), nil
-	case *kv.Entry:
+	case *table.Entry:
 		return hex.EncodeToString(v.AppendRecord(v.Append(nil))), nil
 	default:
 		return hex.EncodeToString(v.(interface{ Append([]byte) []byte }).Append(nil)), nil

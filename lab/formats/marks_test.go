@@ -11,7 +11,9 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
 	"github.com/brightgate/tutti/internal/protocol/participant"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func marksPath(v compat.Version) string { return fmt.Sprintf("testdata/marks-%d.txt", v) }
@@ -19,11 +21,11 @@ func marksPath(v compat.Version) string { return fmt.Sprintf("testdata/marks-%d.
 // marksAt returns what a leader stores for some requests across slots, with a line for each entry.
 // All writes have one version, so placing a part must leave its entries as they are.
 func marksAt(v compat.Version) []byte {
-	var keys kv.Table
+	var keys table.Table
 	var lines []string
 	write := func(what string, run func(*kv.Txn)) {
 		var tx kv.Txn
-		tx.Begin(kv.Basis{Keys: &keys, Settled: true, Next: 7, Now: kv.Times{Wall: 1000e6, Elapsed: 20e6}, Formats: v})
+		tx.Begin(kv.Basis{Keys: &keys, Settled: true, Next: 7, Now: table.Times{Wall: 1000e6, Elapsed: 20e6}, Formats: v})
 		run(&tx)
 		for _, e := range tx.Changes() {
 			lines = append(lines, fmt.Sprintf("%s: %q = %x.\n", what, e.Key, e.Value))
@@ -31,19 +33,19 @@ func marksAt(v compat.Version) []byte {
 		}
 	}
 	write("at first", func(tx *kv.Txn) {
-		tx.Set([]byte("dated"), []byte("ann"), kv.Date(1002e6))
+		tx.Set([]byte("dated"), []byte("ann"), table.Date(1002e6))
 		kv.Pools{Txn: tx}.SetCapacity([]byte("pool"), 5)
 	})
 	write("a new date", func(tx *kv.Txn) {
-		tx.Set([]byte("absent"), []byte("bob"), kv.Date(1003e6))
-		kv.PartsOf(tx).Mark(kv.Savepoint{}, []byte("id"), nil, [][]byte{[]byte("absent")}, 0)
+		tx.Set([]byte("absent"), []byte("bob"), table.Date(1003e6))
+		marks.PartsOf(tx).Mark(kv.Savepoint{}, []byte("id"), nil, [][]byte{[]byte("absent")}, 0)
 	})
 	for _, clauses := range []string{"SET seat ann", "IFEQ dated ann DEL seat", "PERSIST dated", "TAKE pool claim 2", "DEL claim TAKE pool claim 2"} {
 		r, _, err := basket.ParseAny(bytes.Fields([]byte("CAS.DO request " + clauses)))
 		if err != nil {
 			panic(err)
 		}
-		part := basket.Part{Place: basket.Place{Number: 1}}
+		part := basket.Part{PartID: basket.PartID{Number: 1}}
 		write(clauses+", marked", func(tx *kv.Txn) { participant.Prepare(tx, part, r.Clauses) })
 		write(clauses+", marked", func(tx *kv.Txn) { participant.Place(tx, part) })
 		write(clauses+", settled", func(tx *kv.Txn) { participant.Settle(tx, part, true) })

@@ -29,5 +29,5 @@ var durabilityBugs = []mutant{
 	{"minority-commit", "one of three, or two of five, count as a majority",
 		[]edit{{"protocol/quorum", "2*(list&of).size() > list.size()", "2*(list&of).size() >= list.size()-1"}}},
 	{"digests-without-secret", "keys are hashed without the cluster's secret",
-		[]edit{{"protocol/core", "kv.NewHasher(state.Cluster.Secret)", "kv.Hasher{}"}, {"protocol/core", "kv.NewHasher(im.secret)", "kv.Hasher{}"}}},
+		[]edit{{"protocol/core", "table.NewHasher(state.Cluster.Secret)", "table.Hasher{}"}, {"protocol/core", "table.NewHasher(im.secret)", "table.Hasher{}"}}},
 }

@@ -13,7 +13,7 @@ var historyBugs = []mutant{
 	{"history-exec-ignores-watch", "a transaction with a script runs although a watched key has changed",
 		[]edit{{"redis/resp", "a.watches = s.transaction.Watches", ""}}},
 	{"history-once-runs-again", "ONCE runs a request that is sent again, and gives the saved reply",
-		[]edit{{"redis/command", "out.Replay(saved)", "if found { _, _ = replyToSave(&inner, run) }; out.Replay(saved)"}}},
+		[]edit{{"redis/command", "out.Replay(saved)", "if found { _, _ = replyToSave(tx, &inner, run) }; out.Replay(saved)"}}},
 	{"history-exec-undoes-all", "a script that fails also takes back the earlier commands of its transaction",
 		[]edit{{"protocol/kv", "func (tx *Txn) RollBack(to Savepoint) {", "func (tx *Txn) RollBack(to Savepoint) { to = Savepoint{};"}}},
 }

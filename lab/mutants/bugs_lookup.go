@@ -3,13 +3,13 @@ package main
 // The short path of plain reads.
 var lookupBugs = []mutant{
 	{"lookup-after-the-lease", "a lookup checks the lease only as of its arrival",
-		[]edit{{"protocol/kv", "l.Done = l.Done && now < w.LeasedUntil", ""}}},
+		[]edit{{"protocol/table", "l.Done = l.Done && now < w.LeasedUntil", ""}}},
 	{"lookup-uncommitted", "a lookup shows a write that is not committed",
-		[]edit{{"protocol/kv", "|| s.Version > w.Committed", ""}}},
+		[]edit{{"protocol/table", "|| s.Version > w.Committed", ""}}},
 	{"lookup-uncommitted-delete", "a lookup shows a delete that is not committed",
 		[]edit{{"protocol/ensemble", "warrant.Erasures = l.erasures", ""}}},
 	{"lookup-ignores-timers", "a lookup shows a key whose time is up",
-		[]edit{{"protocol/kv", "!latest(now, h.latest()).Reaches(t.Due())", "!h.latest().Reaches(t.Due())"}}},
+		[]edit{{"protocol/table", "!latest(now, h.Reach()).Reaches(t.Due())", "!h.Reach().Reaches(t.Due())"}}},
 	{"lookup-in-closed-ensemble", "a closed ensemble answers lookups",
 		[]edit{{"protocol/core", "if h.refusal(&pass) == kv.Done {", "if true {"}}},
 	{"hang-up-before-lookup", "a sender is not asked again although a lookup has been answered since",

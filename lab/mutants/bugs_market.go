@@ -17,8 +17,8 @@ var marketBugs = []mutant{
 		[]edit{{"protocol/kv", "ps.block(key, anyMark) } return Sums{", "}; return Sums{"}}},
 
 	{"basket-guards-unmarked", "a key that is only guarded gets no mark",
-		[]edit{{"protocol/participant", "vote.Lasts = kv.Parts", "for i := range clauses { if !clauses[i].Verb.Writes() { keys[i] = p.Name() } }; vote.Lasts = kv.Parts"},
-			{"protocol/kv", "ps.Refuse(errOtherPart)", ""}}},
+		[]edit{{"protocol/participant", "vote.Lasts = marks.PartsOf", "for i := range clauses { if !clauses[i].Verb.Writes() { keys[i] = p.Name() } }; vote.Lasts = marks.PartsOf"},
+			{"protocol/marks", "ps.Refuse(errOtherPart)", ""}}},
 	{"basket-commit-unheard", "the home has the marks of a committed request released",
 		[]edit{{"protocol/participant", "case m.Kind == Ask && listed >= 0:", "case false:"}}},
 	{"basket-forgets-early", "the home forgets a commit once any of its parts is applied",
@@ -33,7 +33,7 @@ var marketBugs = []mutant{
 	{"basket-needs-direct-link", "followers do not pass on the messages that settle marks",
 		[]edit{{"protocol/core", "s.sendTo(next, &m)", ""}}},
 	{"basket-watch-sees-intent", "watchers are shown a write that is undecided",
-		[]edit{{"protocol/kv", "return readMark(e).base.Shown()", "if m := readMark(e); m.isWritten() && !m.intent.Deletes() { return m.intent.Shown() }; return readMark(e).base.Shown()"}}},
+		[]edit{{"protocol/table", "return ReadMark(e).Base.Shown()", "if m := ReadMark(e); m.IsWritten() && !m.Intent.Deletes() { return m.Intent.Shown() }; return ReadMark(e).Base.Shown()"}}},
 	{"basket-restore-commits-all", "a restore applies the marks of undecided requests",
-		[]edit{{"protocol/kv", "m.isWritten() && committed(m.writer)", "m.isWritten() && (committed(m.writer) || true)"}}},
+		[]edit{{"protocol/table", "m.IsWritten() && committed(m.Writer)", "m.IsWritten() && (committed(m.Writer) || true)"}}},
 }

@@ -13,7 +13,7 @@ var repairBugs = []mutant{
 	{"draft-dropped-unreverted", "a draft that is not needed is forgotten, and its keys stay on disk",
 		[]edit{{"protocol/ensemble", "if p.Draft.Digest() == p.Keys.Digest() {", "if true {"}}},
 	{"fork-shares-pages", "a change to a draft shows in the keys that it was forked from",
-		[]edit{{"protocol/kv", "t.directory.share(), t.directory.pages()", "slices.Clone(t.directory.pages()), t.directory.pages()"}}},
+		[]edit{{"protocol/table", "t.directory.share(), t.directory.pages()", "slices.Clone(t.directory.pages()), t.directory.pages()"}}},
 	{"no-writes-during-repair", "a peer that is being repaired is sent no writes, and never catches up",
 		[]edit{{"protocol/ensemble", "wantsWrites := f.streaming || f.pulling", "wantsWrites := f.streaming"}}},
 	{"repair-by-versions-for-ever", "a repair never goes on to digests, though its peer has other writes under the same versions",

@@ -5,7 +5,7 @@ var scriptBugs = []mutant{
 	{"script-writes-unchecked", "a script's result counts although its keys have changed since it read them",
 		[]edit{{"redis/resp", "if !holds {", "if !holds && false {"}}},
 	{"script-overtakes-pipeline", "a script runs before the writes that were sent ahead of it",
-		[]edit{{"redis/resp", "case len(l.unsent) > 0 || l.heldBack >= submitBatch: l.submitUnsent()", "default: later := l.unsent; l.unsent = nil; defer func() { l.unsent = append(l.unsent, later...) }()"}}},
+		[]edit{{"redis/resp", "case len(l.unsent) > 0 || l.heldBack >= mostSubmitted: l.submitUnsent()", "default: later := l.unsent; l.unsent = nil; defer func() { l.unsent = append(l.unsent, later...) }()"}}},
 	{"script-ignores-role", "read-only credentials can write through a script",
 		[]edit{{"redis/resp", "MayWrite: c.role >= auth.Write", "MayWrite: c.role >= auth.Read"}}},
 	{"script-ignores-watch", "a transaction with a script runs although a watched key has changed",

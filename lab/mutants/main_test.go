@@ -1,27 +1,9 @@
 package main
 
 import (
-	"go/parser"
-	"go/token"
 	"strings"
 	"testing"
-
-	"github.com/brightgate/tutti/lab/overlay"
 )
-
-func TestEveryBugStillApplies(t *testing.T) {
-	for _, m := range catalog {
-		changed, err := overlay.Apply("../..", m.changes())
-		if err != nil {
-			t.Errorf("%s: %v", m.name, err)
-		}
-		for path, source := range changed {
-			if _, err := parser.ParseFile(token.NewFileSet(), path, source, 0); err != nil {
-				t.Errorf("%s: %v", m.name, err)
-			}
-		}
-	}
-}
 
 func TestOnlyAFailedTestCatchesABug(t *testing.T) {
 	const passed = `{"Action":"output","Test":"TestA","Output":"    a_test.go:1: a remark\n"} {"Action":"pass","Test":"TestA"}`

@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // watchKey does what a gateway does for WATCH, and returns the check of its EXEC.
 func (s *story) watchKey(key string) (untouched func() bool) {
-	var stamp kv.Seq
+	var stamp table.Seq
 	s.runOp(func(tx *kv.Txn) { stamp = tx.Watch([]byte(key)) })
 	return func() (is bool) {
 		s.runOp(func(tx *kv.Txn) { is = tx.Untouched([]byte(key), stamp) })

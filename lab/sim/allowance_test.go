@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // ample is the capacity of a disk that does not fill.
@@ -31,8 +32,8 @@ func (s *story) outcomeOf(op kv.Op) (outcome kv.Outcome) {
 func TestWhatAFullClusterAllowsStaysWithinTheMemoryLimit(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ first, second bulk }{
-		"confirms":     {bulk{value: make([]byte, 70), ttl: time.Hour}, bulk{value: make([]byte, 70+kv.ConfirmBytes)}},
-		"short values": {bulk{}, bulk{value: make([]byte, kv.ShortValueBytes)}},
+		"confirms":     {bulk{value: make([]byte, 70), ttl: time.Hour}, bulk{value: make([]byte, 70+table.ConfirmBytes)}},
+		"short values": {bulk{}, bulk{value: make([]byte, table.ShortValueBytes)}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -88,7 +89,7 @@ func TestTimersCannotGrowAKeyOfAFullClusterWithoutEnd(t *testing.T) {
 			n.core.SetDiskRoom(room.Full)
 		}
 		s.pass(s.lease)
-		const confirmed = 100 + kv.ConfirmBytes
+		const confirmed = 100 + table.ConfirmBytes
 		s.require(set(100, 2*time.Hour) == kv.Done, "a hold cannot be extended")
 		s.require(set(confirmed, 0) == kv.Done, "a hold cannot be confirmed")
 		for range 2 {

@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 type action uint8
@@ -49,7 +50,7 @@ type request struct {
 	ensemble quorum.EnsembleID
 	action   action
 	keys     []int
-	expect   []kv.Seq
+	expect   []table.Seq
 	value    []byte
 	ttl      time.Duration
 	timer    timerKind
@@ -72,14 +73,14 @@ type request struct {
 
 	// What the last run saw and did. seen and left have one entry for each key: the versions
 	// before and after, zero for absent.
-	seen, left []kv.Seq
+	seen, left []table.Seq
 	seenValues []int
-	version    kv.Seq
+	version    table.Seq
 	ranAt      time.Duration
 	// clockLost is timekeeping.lost as of then.
 	clockLost time.Duration
 	wrote     bool
-	receipts  map[int]kv.Seq
+	receipts  map[int]table.Seq
 
 	node *node
 	link clientLink
@@ -102,7 +103,7 @@ type clients struct {
 	moment  int
 	pending []*request
 	// lastSeen is the version of each key of each ensemble that a client was last shown.
-	lastSeen map[[2]int]kv.Seq
+	lastSeen map[[2]int]table.Seq
 }
 
 func keyName(key int) []byte { return []byte{'k', byte(key)} }
@@ -137,7 +138,7 @@ func (r *request) Run(tx *kv.Txn) {
 }
 
 // see begins a run, in which the request's keys have these entries and a write would get this version.
-func (r *request) see(entries []kv.Entry, version kv.Seq) {
+func (r *request) see(entries []table.Entry, version table.Seq) {
 	r.seen, r.left, r.seenValues, r.version = r.seen[:0], r.left[:0], r.seenValues[:0], version
 	w, l := r.node.w, r.node.w.ledger(r.ensemble)
 	w.noteLag(r.node, l)
@@ -156,16 +157,16 @@ func (r *request) lookUp(pass kv.Pass, arrived mono.Time) bool {
 	if r.action != get || r.lens != byName || !r.looksUp {
 		return false
 	}
-	lookups := []kv.Lookup{{Ensemble: r.ensemble}}
+	lookups := []table.Lookup{{Ensemble: r.ensemble}}
 	for _, key := range r.keys {
-		lookups[0].Keys = append(lookups[0].Keys, kv.Sought{Key: keyName(key)})
+		lookups[0].Keys = append(lookups[0].Keys, table.Sought{Key: keyName(key)})
 	}
 	if core.LookUp(r.node.core, lookups, pass, arrived); !lookups[0].Done {
 		return false
 	}
-	var entries []kv.Entry
+	var entries []table.Entry
 	for _, found := range lookups[0].Keys {
-		entries = append(entries, kv.Entry{Value: found.Value, Version: found.Version})
+		entries = append(entries, table.Entry{Value: found.Value, Version: found.Version})
 	}
 	r.see(entries, r.node.peer(r.ensemble).Mark.Seq+1)
 	r.left = append(r.left, r.seen...)
@@ -174,10 +175,10 @@ func (r *request) lookUp(pass kv.Pass, arrived mono.Time) bool {
 }
 
 // look returns the entries of the request's keys. That of an absent key is zero.
-func (r *request) look(tx *kv.Txn) []kv.Entry {
-	entries := make([]kv.Entry, len(r.keys))
+func (r *request) look(tx *kv.Txn) []table.Entry {
+	entries := make([]table.Entry, len(r.keys))
 	present := 0
-	note := func(e kv.Entry) {
+	note := func(e table.Entry) {
 		present++
 		if i := slices.IndexFunc(r.keys, func(key int) bool { return bytes.Equal(keyName(key), e.Key) }); i >= 0 {
 			entries[i] = e
@@ -204,7 +205,7 @@ func (r *request) look(tx *kv.Txn) []kv.Entry {
 }
 
 func (r *request) collectReceipts(tx *kv.Txn) {
-	r.receipts = map[int]kv.Seq{r.id: r.version}
+	r.receipts = map[int]table.Seq{r.id: r.version}
 	for _, o := range r.node.w.ledger(r.ensemble).requests {
 		if e, ok := tx.Get(receiptName(o.id)); ok {
 			r.receipts[o.id] = e.Version
@@ -226,7 +227,7 @@ func (w *world) newRequest(n *node, id quorum.EnsembleID, a action, keys ...int)
 	binary.BigEndian.PutUint32(r.value, uint32(r.id))
 	switch a {
 	case hold:
-		r.expect, r.ttl = make([]kv.Seq, len(keys)), w.leases(0.2)+w.upTo(w.leases(4))
+		r.expect, r.ttl = make([]table.Seq, len(keys)), w.leases(0.2)+w.upTo(w.leases(4))
 	case compareAndSet:
 		for _, key := range keys {
 			r.expect = append(r.expect, w.lastSeen[[2]int{int(id), key}])
@@ -396,7 +397,7 @@ func (w *world) finish(r *request, outcome kv.Outcome) {
 		return
 	}
 	if w.lastSeen == nil {
-		w.lastSeen = map[[2]int]kv.Seq{}
+		w.lastSeen = map[[2]int]table.Seq{}
 	}
 	for i, key := range r.keys {
 		w.lastSeen[[2]int{int(r.ensemble), key}] = r.left[i]

@@ -7,8 +7,8 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
@@ -17,7 +17,7 @@ const (
 	// tenth that package lease allows for.
 	maxDrift = 50
 	// dawn is the time of day at which every run starts.
-	dawn kv.Wall = 1_800_000_000_000_000
+	dawn table.Wall = 1_800_000_000_000_000
 )
 
 // clock is one machine's three clocks: the monotonic one, the steady one and the time of day.
@@ -95,7 +95,7 @@ func (c *clock) Read() wallclock.Reading {
 	return wallclock.Reading{
 		Now:    c.Now(),
 		Steady: steady,
-		System: c.w.timeOfDay() + kv.Wall((c.step + c.bias).Microseconds()),
+		System: c.w.timeOfDay() + table.Wall((c.step + c.bias).Microseconds()),
 	}
 }
 
@@ -131,7 +131,7 @@ func (n *node) wander() {
 }
 
 // timeOfDay returns the true one.
-func (w *world) timeOfDay() kv.Wall { return dawn + kv.Wall(w.now.Microseconds()) }
+func (w *world) timeOfDay() table.Wall { return dawn + table.Wall(w.now.Microseconds()) }
 
 // second returns the true Unix second.
 func (w *world) second() uint32 { return uint32(w.timeOfDay() / 1e6) }
@@ -266,7 +266,7 @@ func (n *node) knowsTrueTime() bool {
 	return microseconds(n.core.TimeOfDay()-n.w.timeOfDay()).Abs() <= wallclock.MaxError
 }
 
-func (w *world) compareTime(n *node, truth kv.Wall) {
+func (w *world) compareTime(n *node, truth table.Wall) {
 	told := n.core.TimeOfDay()
 	if told == 0 || w.anyTime {
 		return
@@ -287,7 +287,7 @@ func (w *world) checkTimeAfterPauses(n *node) {
 	for pause := 100 * time.Millisecond; pause < time.Hour; pause *= 2 {
 		for _, drift := range [...]time.Duration{-maxDrift, maxDrift} {
 			n.clock.reading = before.reading + pause*(1000+drift)/1000
-			w.compareTime(n, w.timeOfDay()+kv.Wall(pause.Microseconds()))
+			w.compareTime(n, w.timeOfDay()+table.Wall(pause.Microseconds()))
 		}
 	}
 	n.clock = before

@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func TestAFullClusterGivesKeysTimersAcrossSlots(t *testing.T) {
@@ -21,7 +22,7 @@ func TestAFullClusterGivesKeysTimersAcrossSlots(t *testing.T) {
 		c, _ := s.coordinate("CAS.DO r IFEQ a sold PEXPIRE a 99999 SET b sold PX 99999", 2*stepsInAll)
 		result, fate, _ := c.Outcome()
 		s.require(fate == basket.Answered && result.Applied(), "the timers are refused")
-		s.require(cast[0].peer(0).Keys.Reserved() < kv.ConfirmBytes, "room has been reserved that there is not")
+		s.require(cast[0].peer(0).Keys.Reserved() < table.ConfirmBytes, "room has been reserved that there is not")
 		s.require(s.exchange("PERSIST a").reply == ":1\r\n" && s.exchange("PERSIST b").reply == ":1\r\n", "a key has no timer")
 	})
 }
@@ -54,12 +55,12 @@ func TestEveryHoldOfAFullClusterCanEndThoughItsClientHasSpentTheReserve(t *testi
 		p.memoryLimit = 1 << 20
 		onStageWith(t, p, 3, func(s *story, cast []*node) {
 			s.spendReserve(spans)
-			holds, value := 0, strings.Repeat("h", kv.ShortValueBytes)
+			holds, value := 0, strings.Repeat("h", table.ShortValueBytes)
 			for ; s.exchange(fmt.Sprintf("SET {b}s%d %s PX 3600000", holds, value)).outcome != kv.Full; holds++ {
 			}
 			full := cast[0].core.Stats().KeyBytes
 			for n := range holds {
-				clause := fmt.Sprintf("SET {b}s%d %s%s", n, value, strings.Repeat("s", kv.ConfirmBytes))
+				clause := fmt.Sprintf("SET {b}s%d %s%s", n, value, strings.Repeat("s", table.ConfirmBytes))
 				if n%100 == 0 {
 					clause = fmt.Sprintf("DEL {b}s%d", n)
 				}
@@ -99,7 +100,7 @@ func TestAHoldThatWasMadeOnAFullClusterCanBeConfirmedWithALongerValue(t *testing
 			defer giveRoom(room.Plenty, cast...)
 			s.pass(2 * s.lease)
 			s.require(s.applies(spans, "hold", "SET b held PX 99999"), "the seat cannot be held")
-			confirm := "SET b held" + strings.Repeat("s", kv.ConfirmBytes)
+			confirm := "SET b held" + strings.Repeat("s", table.ConfirmBytes)
 			s.require(!s.applies(spans, "early", confirm), "an overfull cluster grows")
 			giveRoom(room.Full, cast...)
 			s.pass(2 * s.lease)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // largestBatch returns the most that a node has saved at once, apart from its snapshot, from one of its batches on.
@@ -82,7 +83,7 @@ func TestALeaderRunsNoFurtherAheadThanFullFollowersCanCopy(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		const keys = 14
-		value := make([]byte, kv.MaxValueBytes)
+		value := make([]byte, table.MaxValueBytes)
 		for i := range keys {
 			s.require(s.outcomeOf(bulk{first: i, count: 1, value: value}) == kv.Done, "a key was not written")
 		}

@@ -10,9 +10,9 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	cuts "github.com/brightgate/tutti/internal/protocol/cut"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/history"
 )
 
@@ -49,7 +49,7 @@ type backups struct {
 type pinned struct {
 	node     *node
 	ensemble quorum.EnsembleID
-	keys     kv.Snapshot
+	keys     table.Snapshot
 	// instant is the true time of the cut.
 	instant time.Duration
 	// long is set if the window was longer than writes may wait.
@@ -155,12 +155,12 @@ func (m *market) restore(backup core.Pinned, opened, instant time.Duration) {
 
 // check needs every ensemble to be serving.
 func (b *backups) check() {
-	final := map[quorum.EnsembleID]map[int]kv.Seq{}
+	final := map[quorum.EnsembleID]map[int]table.Seq{}
 	followed := map[quorum.EnsembleID]*follower{}
 	for _, p := range b.pins {
 		if final[p.ensemble] == nil {
 			final[p.ensemble] = b.w.readBack(p.ensemble)
-			followed[p.ensemble] = &follower{keys: kv.NewTable(p.keys.Hasher())}
+			followed[p.ensemble] = &follower{keys: table.NewTable(p.keys.Hasher())}
 		}
 		b.checkPin(p, final[p.ensemble])
 		if !followed[p.ensemble].reaches(p.keys) {
@@ -171,11 +171,11 @@ func (b *backups) check() {
 
 // follower is a backup that is given only the changes of an ensemble, from each pin to the next.
 type follower struct {
-	keys kv.Table
-	base kv.Snapshot
+	keys table.Table
+	base table.Snapshot
 }
 
-func (f *follower) reaches(pin kv.Snapshot) bool {
+func (f *follower) reaches(pin table.Snapshot) bool {
 	for _, change := range pin.ChangesSince(f.base) {
 		f.keys.Apply(change)
 	}
@@ -186,25 +186,25 @@ func (f *follower) reaches(pin kv.Snapshot) bool {
 // checkPin requires just the writes that took effect, and had started by the instant. So whatever a client
 // had been shown by then is in the cut, and nothing that it can have done because of something that is not.
 // After a long window, it may lack a write that had started, but is later than all that it has and that clients had been shown.
-func (b *backups) checkPin(p pinned, final map[int]kv.Seq) {
+func (b *backups) checkPin(p pinned, final map[int]table.Seq) {
 	w, receipts := b.w, map[int]bool{}
 	for e := range p.keys.All() {
 		if e.Key[0] == 'r' {
 			receipts[int(binary.BigEndian.Uint32(e.Key[1:]))] = true
 		}
 	}
-	l, shown := w.ledger(p.ensemble), kv.Seq(0)
+	l, shown := w.ledger(p.ensemble), table.Seq(0)
 	for _, r := range l.requests {
 		answered := r.done() && r.endedAt <= p.instant
 		if answered {
-			shown = slices.Max(slices.Concat([]kv.Seq{shown}, r.seen, r.left))
+			shown = slices.Max(slices.Concat([]table.Seq{shown}, r.seen, r.left))
 		}
 		if answered && r.wrote || receipts[r.id] {
 			shown = max(shown, r.version)
 		}
 	}
 	for _, r := range l.requests {
-		if r.version <= kv.FirstSeq(l.views[0].Generation) {
+		if r.version <= table.FirstSeq(l.views[0].Generation) {
 			continue // Its generation was given up.
 		}
 		_, applied := final[r.id]

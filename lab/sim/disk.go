@@ -7,9 +7,9 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/snapshot"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // batch implements core.Disk.
@@ -37,7 +37,7 @@ type standing struct {
 	view     quorum.Version
 	origin   quorum.Version
 	mark     ensemble.Mark
-	digest   kv.Digest
+	digest   table.Digest
 }
 
 func standingOf(p *ensemble.Peer) standing {

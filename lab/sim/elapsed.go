@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/lab/history"
 )
@@ -27,7 +28,7 @@ const (
 // timekeeping is what the checkers know of one ensemble's elapsed clock.
 type timekeeping struct {
 	// ends has the true time at which each duration that has been stamped is up.
-	ends map[kv.Timer]time.Duration
+	ends map[table.Timer]time.Duration
 	// lag is true time less the reading of the last leader to serve, in epoch.
 	// Its oscillator had then stood still for stood.
 	epoch      quorum.Epoch
@@ -61,19 +62,19 @@ func (n *node) elapsed(id quorum.EnsembleID) time.Duration {
 }
 
 // stamp returns the timer of a request that is running.
-func (r *request) stamp(tx *kv.Txn) kv.Timer {
+func (r *request) stamp(tx *kv.Txn) table.Timer {
 	w := r.node.w
-	switch end := w.timeOfDay() + kv.Wall(r.ttl.Microseconds()); {
+	switch end := w.timeOfDay() + table.Wall(r.ttl.Microseconds()); {
 	case r.ttl == 0:
 		return 0
 	case r.timer == date:
-		return kv.Date(end)
+		return table.Date(end)
 	case r.timer == oldTimer:
-		return kv.Timer(end)
+		return table.Timer(end)
 	}
 	l, timer := w.ledger(r.ensemble), tx.After(r.ttl.Microseconds())
 	if l.ends == nil {
-		l.ends = map[kv.Timer]time.Duration{}
+		l.ends = map[table.Timer]time.Duration{}
 	}
 	if _, stamped := l.ends[timer]; !stamped {
 		l.ends[timer] = w.now + r.ttl.Truncate(time.Microsecond)
@@ -129,7 +130,7 @@ func (w *world) span(hold, r *request) (soonest, latest time.Duration) {
 	case w.wildClocks:
 		return 0, w.now
 	case hold.timer == oldTimer:
-		end += microseconds(kv.SkewAllowance)
+		end += microseconds(table.SkewAllowance)
 	}
 	const rounding = 5 * time.Microsecond
 	return end - wallclock.MaxError - rounding, end + wallclock.MaxError + rounding

@@ -43,7 +43,7 @@ type piped struct {
 	from   *connection
 	uses   admission.Footprint
 	ticket *admission.Ticket
-	doubt  admission.Doubt
+	doubt  admission.RetryState
 	// It reached the gateway's socket at arrived, and was read at entered. ended is when it was answered.
 	arrived, entered, ended time.Duration
 	// onlyReads is set if no write came with it. ahead is the writes of its connection that were unanswered when it was read.

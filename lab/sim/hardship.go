@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // The lasting faults of endure.go hit only a minority of each list, and all else is well meanwhile. These
@@ -93,7 +93,7 @@ func (w *world) slowDownAList() {
 
 	watch := w.startWatch(id)
 	watch.largeOdds = 0
-	var committed kv.Seq
+	var committed table.Seq
 	w.whileEnduring(func() {
 		// On the slowest disks a write outlasts its request's patience, and is committed all the same.
 		if n := w.leader(id); n != nil && stepTime > w.lease && n.peer(id).Committed().Seq > committed {

@@ -11,6 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func (n *node) isHollow() bool {
@@ -92,14 +93,14 @@ func TestAFollowerKeepsTheLastCommittedState(t *testing.T) {
 		a, b, c := cast[0], cast[1], cast[2]
 		const keys = 12
 		for i := range keys {
-			s.require(s.outcomeOf(bulk{first: i, count: 1, value: make([]byte, kv.MaxValueBytes)}) == kv.Done, "a key was not written")
+			s.require(s.outcomeOf(bulk{first: i, count: 1, value: make([]byte, table.MaxValueBytes)}) == kv.Done, "a key was not written")
 		}
 		s.pass(s.lease)
 		cramp()
 		hidden := s.drop(all(messages, from(b)))
 		missed := s.drop(all(messages, to(c)))
 		for i := range keys {
-			submit(a, bulk{first: i, count: 1, value: make([]byte, kv.MaxValueBytes)}, map[kv.Outcome]int{})
+			submit(a, bulk{first: i, count: 1, value: make([]byte, table.MaxValueBytes)}, map[kv.Outcome]int{})
 		}
 		s.pass(s.lease / 4)
 		s.mend(missed)

@@ -6,10 +6,10 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // This file checks what no client can see. These checks fail at the step that goes wrong, and
@@ -68,7 +68,7 @@ func (w *world) checkMark(n *node, l *ledger) {
 		w.reach("writes withdrawn")
 	}
 	if l.digests == nil {
-		l.digests = map[ensemble.Mark]kv.Digest{}
+		l.digests = map[ensemble.Mark]table.Digest{}
 	}
 	if digest, ok := l.digests[p.Mark]; ok && digest != p.Keys.Digest() {
 		w.fail("%v has other keys under mark %v of ensemble %d than it or another peer had", n, p.Mark, l.id)
@@ -77,7 +77,7 @@ func (w *world) checkMark(n *node, l *ledger) {
 	// A follower takes its leader's word for how a write changes the digest.
 	const quickToHash = 32
 	if p.Keys.Len() <= quickToHash {
-		var sum kv.Digest
+		var sum table.Digest
 		for e := range p.Keys.All() {
 			sum += p.Keys.Hasher().Digest(e)
 		}
@@ -153,7 +153,7 @@ func (w *world) checkCommit(leader *node, l *ledger) {
 
 // checkElectable checks that no quorum, under any view that a peer still holds, could elect a
 // state that lacks a committed write. Nodes that are down are looked at when they return.
-func (w *world) checkElectable(l *ledger, witness kv.Entry) {
+func (w *world) checkElectable(l *ledger, witness table.Entry) {
 	if l.forgiven {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
@@ -36,7 +37,7 @@ func TestKnownS3ALeaderCannotWithdrawAWriteThatReplacedOver16MiB(t *testing.T) {
 	atDefaultLease(t, func(s *story, cast []*node) {
 		const values = 18
 		for i := range values {
-			s.require(s.outcomeOf(bulk{first: 1000 + i, count: 1, value: make([]byte, kv.MaxValueBytes)}) == kv.Done, "a write failed")
+			s.require(s.outcomeOf(bulk{first: 1000 + i, count: 1, value: make([]byte, table.MaxValueBytes)}) == kv.Done, "a write failed")
 		}
 		cut := s.drop(all(large, touching(cast[0])))
 		submit(cast[0], bulk{first: 1000, count: values, value: make([]byte, 2000)}, map[kv.Outcome]int{})

@@ -4,15 +4,15 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // ledger is what the checkers know of one ensemble.
 type ledger struct {
 	timekeeping
 	// digests has the state that each mark has been seen to name.
-	digests map[ensemble.Mark]kv.Digest
+	digests map[ensemble.Mark]table.Digest
 	// highestCommitted is the highest mark that any leader has committed.
 	highestCommitted ensemble.Mark
 
@@ -21,7 +21,7 @@ type ledger struct {
 	views []quorum.View
 	// witness is a key that no write removes, as the latest committed write that set one left
 	// it. A state holds every committed write if it has that key at that version or a later one.
-	witness kv.Entry
+	witness table.Entry
 	// forgiven is set from the loss of a majority of disks until the ensemble is founded again.
 	forgiven bool
 	requests []*request
@@ -61,8 +61,8 @@ func (w *world) ledger(id quorum.EnsembleID) *ledger { return w.ledgers[id+1] }
 
 // findWitness returns a witness of the latest write up to seq that has one, in a leader's state.
 // None of the root's keys is ever removed; elsewhere, no receipt is.
-func (l *ledger) findWitness(p *ensemble.Peer, seq kv.Seq) (witness kv.Entry) {
-	consider := func(e kv.Entry) {
+func (l *ledger) findWitness(p *ensemble.Peer, seq table.Seq) (witness table.Entry) {
+	consider := func(e table.Entry) {
 		if e.Version <= seq && e.Version > witness.Version {
 			witness = e
 		}
@@ -81,7 +81,7 @@ func (l *ledger) findWitness(p *ensemble.Peer, seq kv.Seq) (witness kv.Entry) {
 	return witness
 }
 
-func has(p *ensemble.Peer, witness kv.Entry) bool {
+func has(p *ensemble.Peer, witness table.Entry) bool {
 	if witness.Version == 0 {
 		return true
 	}
@@ -94,7 +94,7 @@ func has(p *ensemble.Peer, witness kv.Entry) bool {
 
 func (l *ledger) noteView(v quorum.View) {
 	if len(l.views) > 0 && v.Generation > l.views[0].Generation {
-		l.views, l.witness, l.forgiven = nil, kv.Entry{}, false
+		l.views, l.witness, l.forgiven = nil, table.Entry{}, false
 	}
 	if len(l.views) == 0 || v.Generation == l.views[0].Generation &&
 		!slices.ContainsFunc(l.views, func(o quorum.View) bool { return o.Version == v.Version }) {

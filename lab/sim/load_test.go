@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Scripts with more keys and requests than a seed has time for.
@@ -19,7 +20,7 @@ type bulk struct {
 }
 
 func (b bulk) Run(tx *kv.Txn) {
-	var expiry kv.Timer
+	var expiry table.Timer
 	if b.ttl != 0 {
 		expiry = tx.After(b.ttl.Microseconds())
 	}
@@ -41,7 +42,7 @@ func TestOverloadIsRefusedEarly(t *testing.T) {
 		const requests = 20_000
 		outcomes := map[kv.Outcome]int{}
 		slow := s.hold(all(messages, from(cast[0])))
-		submit(cast[0], bulk{count: 9, value: make([]byte, kv.MaxValueBytes)}, outcomes)
+		submit(cast[0], bulk{count: 9, value: make([]byte, table.MaxValueBytes)}, outcomes)
 		for i := range requests {
 			submit(cast[0], bulk{first: i, count: 1}, outcomes)
 		}

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/core"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func TestALookupHeldUpPastTheLeaseIsNotAnswered(t *testing.T) {
 	t.Parallel()
 	tell(t, calm(3, 3), func(s *story) {
 		s.settle()
-		leader, lookups := s.leader(0), []kv.Lookup{{Keys: []kv.Sought{{Key: keyName(0)}}}}
+		leader, lookups := s.leader(0), []table.Lookup{{Keys: []table.Sought{{Key: keyName(0)}}}}
 		arrived := leader.clock.Now()
 		core.LookUp(leader.core, lookups, replaying, arrived)
 		s.require(lookups[0].Done, "the leader is not serving")
@@ -44,7 +44,7 @@ func TestAValueThatHasBeenReadOutlastsLaterWritesAndItsLeader(t *testing.T) {
 		for _, leader := range []*node{cast[0], cast[1], cast[0], cast[1], cast[2]} {
 			s.crown(leader)
 			for i := range 100 {
-				lookups := []kv.Lookup{{Keys: []kv.Sought{{Key: keyName(0)}}}}
+				lookups := []table.Lookup{{Keys: []table.Sought{{Key: keyName(0)}}}}
 				s.write(leader, 0)
 				core.LookUp(leader.core, lookups, replaying, leader.clock.Now())
 				value := lookups[0].Keys[0].Value

@@ -10,7 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/history"
 	"github.com/brightgate/tutti/lab/workload"
 )
@@ -296,7 +296,7 @@ func (m *market) audit() {
 }
 
 // glimpse records an entry that a subscriber has been sent.
-func (m *market) glimpse(e kv.Entry) {
+func (m *market) glimpse(e table.Entry) {
 	if m != nil && m.Has(string(e.Key)) && !e.Deletes() {
 		m.w.reach("subscriber sees the market")
 		m.ops = append(m.ops, workload.Glimpse(string(e.Key), e.Value, uint64(e.Version), 0, m.w.now))

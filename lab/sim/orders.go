@@ -116,7 +116,7 @@ func (w *world) awaitLeader(id quorum.EnsembleID) (leader *node) {
 }
 
 // doubts asks the nodes until every ensemble has answered.
-func (w *world) doubts() (all []participant.Doubt) {
+func (w *world) doubts() (all []participant.Orphan) {
 	for start := w.now; ; w.pass(w.lease) {
 		heard := map[quorum.EnsembleID]bool{}
 		all = nil
@@ -137,7 +137,7 @@ func (w *world) doubts() (all []participant.Doubt) {
 }
 
 // rule takes a verdict to its home, and reports whether it stands.
-func (w *world) rule(d participant.Doubt, apply bool) bool {
+func (w *world) rule(d participant.Orphan, apply bool) bool {
 	id := quorum.EnsembleID(slot.Ensemble(d.Home, w.ensembles))
 	n, v, stored := w.awaitLeader(id), &participant.Verdict{Commit: d.Commit, Apply: apply}, false
 	n.step(func() {

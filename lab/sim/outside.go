@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // audit checks one ensemble's history, using only what clients were told.
@@ -42,10 +43,10 @@ func (a *audit) timerOf(write *request, key int) *request {
 
 // checkHistory audits an ensemble, given the receipts of its last read. Requests that ran in a
 // generation whose data was given up are promised nothing but their versions.
-func (w *world) checkHistory(l *ledger, receipts map[int]kv.Seq) {
+func (w *world) checkHistory(l *ledger, receipts map[int]table.Seq) {
 	a := &audit{w: w, place: map[*request]int{}, kept: map[writtenKey]*request{}, endShownBy: map[*request]*request{}}
-	firstSeq := kv.FirstSeq(l.views[0].Generation)
-	versions := map[kv.Seq]*request{}
+	firstSeq := table.FirstSeq(l.views[0].Generation)
+	versions := map[table.Seq]*request{}
 	for _, r := range l.requests {
 		version, applied := receipts[r.id]
 		acknowledged := r.outcome == kv.Done && r.wrote
@@ -85,8 +86,8 @@ func (w *world) checkHistory(l *ledger, receipts map[int]kv.Seq) {
 }
 
 // versionOf returns the version that a write's keys have now, which is a new one if they have survived a loss.
-func (a *audit) versionOf(write *request) kv.Seq {
-	return max(write.version, kv.FirstSeq(a.w.ledger(write.ensemble).views[0].Generation))
+func (a *audit) versionOf(write *request) table.Seq {
+	return max(write.version, table.FirstSeq(a.w.ledger(write.ensemble).views[0].Generation))
 }
 
 func (a *audit) replay() {

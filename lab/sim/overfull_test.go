@@ -6,14 +6,15 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // oldHold writes a hold with a timer that 47501fc could have written, at an even microsecond that is no multiple of four.
 type oldHold struct{}
 
 func (oldHold) Run(tx *kv.Txn) {
-	timer := (tx.Now()+kv.Wall(time.Hour.Microseconds()))&^3 + 2
-	tx.Restore(kv.Entry{Key: []byte{'b', 0, 0, 0, 0}, Value: make([]byte, 100), Version: 1, Expiry: kv.Timer(timer)})
+	timer := (tx.Now()+table.Wall(time.Hour.Microseconds()))&^3 + 2
+	tx.Restore(table.Entry{Key: []byte{'b', 0, 0, 0, 0}, Value: make([]byte, 100), Version: 1, Expiry: table.Timer(timer)})
 }
 
 func TestAHoldFromBeforeTheUpgradeCanGrowOnAFullCluster(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
@@ -19,7 +20,7 @@ func (s *story) overlapRequests(tag string) (failure error) {
 	for i, began := 0, s.now; s.now-began < time.Second; i++ {
 		key := fmt.Sprint(tag, i)
 		_, finish := s.coordinate(fmt.Sprintf("MSET {a}%d x %s x", i, key), stepsToPrepare)
-		if e, _ := s.leader(0).peer(0).Keys.Get([]byte(key)); e.Kind != kv.Marked {
+		if e, _ := s.leader(0).peer(0).Keys.Get([]byte(key)); e.Kind != table.Marked {
 			failure = fmt.Errorf("request %d has to wait, although it shares no key", i)
 		}
 		finishLast(9 * stepsInAll)

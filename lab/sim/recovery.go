@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // recoverAndAudit ends every fault, waits for the cluster to heal by itself, and checks what
@@ -185,7 +186,7 @@ func (w *world) unhealedEnsemble(id quorum.EnsembleID) string {
 			}
 		case p == nil || !p.Status().Proven:
 			return fmt.Sprintf("has not proven %v", n)
-		case p.Keys.Hasher() != kv.NewHasher(secret):
+		case p.Keys.Hasher() != table.NewHasher(secret):
 			return fmt.Sprintf("is hashed by %v without the cluster's secret", n)
 		case p.View.Version != rec.View.Version || p.Mark != want.Mark || p.Keys.Digest() != want.Keys.Digest():
 			return fmt.Sprintf("has left %v behind", n)
@@ -215,7 +216,7 @@ func (w *world) call(n *node, id quorum.EnsembleID, a action, keys ...int) *requ
 }
 
 // readBack writes every key of an ensemble once more, and returns the receipts of all writes.
-func (w *world) readBack(id quorum.EnsembleID) map[int]kv.Seq {
+func (w *world) readBack(id quorum.EnsembleID) map[int]table.Seq {
 	// A leader may still be about to hand over to the preferred peer.
 	for range 3 {
 		if w.within(w.leases(8), func() bool { return w.leader(id) != nil }) {

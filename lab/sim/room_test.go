@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func TestAnOverfullFollowerSitsGrowthOutUntilItIsNeeded(t *testing.T) {
@@ -96,7 +97,7 @@ func TestALonePeerBoundsWhatPilesUpBehindAStalledDisk(t *testing.T) {
 	onStage(t, 1, 1, func(s *story, cast []*node) {
 		lone, outcomes := cast[0], map[kv.Outcome]int{}
 		lone.stalledUntil = s.now + s.leases(60)
-		megabyte := bulk{count: 1, value: make([]byte, kv.MaxValueBytes)}
+		megabyte := bulk{count: 1, value: make([]byte, table.MaxValueBytes)}
 		for range 50 {
 			submit(lone, megabyte, outcomes)
 			s.pass(s.lease)

@@ -6,6 +6,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // The only survivor is an old leader, whose last write never committed. Its successor gave the same version to a write that did.
@@ -39,7 +40,7 @@ func TestEveryKeyGetsANewVersionThoughTheLeaderCrashesHalfway(t *testing.T) {
 		renewed := func() (count int) {
 			p := survivor.peer(0)
 			for e := range p.Keys.All() {
-				if p.View.Generation > 0 && e.Version >= kv.FirstSeq(p.View.Generation) {
+				if p.View.Generation > 0 && e.Version >= table.FirstSeq(p.View.Generation) {
 					count++
 				}
 			}

@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A read that shows something uncommitted is wrong only if its leader then fails before the commit,
@@ -18,9 +18,9 @@ type shadow struct {
 }
 
 type shadowState struct {
-	seq kv.Seq
+	seq table.Seq
 	// versions has one for each key, which is zero if the key is absent or has ended.
-	versions []kv.Seq
+	versions []table.Seq
 }
 
 // noteKeys follows every step of a peer.
@@ -37,7 +37,7 @@ func (w *world) noteKeys(n *node, l *ledger) {
 	if len(s.states) > 0 && s.states[len(s.states)-1].seq == p.Mark.Seq {
 		return
 	}
-	versions, horizon := make([]kv.Seq, w.keys), p.Keys.Horizon()
+	versions, horizon := make([]table.Seq, w.keys), p.Keys.Horizon()
 	for key := range versions {
 		if e, ok := p.Keys.Get(keyName(key)); ok && !horizon.Ends(e) {
 			versions[key] = e.Version

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // withStuckRequest runs a script while a request has marks in ensemble 0, and its home is down. The function that
@@ -86,7 +87,7 @@ func TestAStuckMarkStopsOnlyTheScansAndFrozenCopiesThatDependOnIt(t *testing.T) 
 		s.pass(time.Second)
 		for prefix, want := range map[string]bool{"c": true, "{b}o": true, "{b}n": false, "": false} {
 			wanted := func(key []byte) bool { return bytes.HasPrefix(key, []byte(prefix)) }
-			served := read(func(tx *kv.Txn) { kv.Names{Txn: tx, Wanted: wanted}.Scan(0, math.MaxInt, func(kv.Entry) {}) })
+			served := read(func(tx *kv.Txn) { kv.Names{Txn: tx, Wanted: wanted}.Scan(0, math.MaxInt, func(table.Entry) {}) })
 			s.require(served == want, "a scan for %q is served: %t", prefix, served)
 		}
 		var frozen kv.Basis
@@ -102,7 +103,7 @@ func TestAScanWaitsForAPoolThatIsBothGuardedAndBeingMade(t *testing.T) {
 	line := func(*story) string { return "CAS.DO a IFVER {b}pool 0 TAKE {b}pool {b}claim 1 OF 5" }
 	withStuckRequest(t, line, func(s *story, read func(opFunc) bool) {
 		wanted := func(key []byte) bool { return string(key) == "{b}pool" }
-		served := read(func(tx *kv.Txn) { kv.Names{Txn: tx, Wanted: wanted}.Scan(0, math.MaxInt, func(kv.Entry) {}) })
+		served := read(func(tx *kv.Txn) { kv.Names{Txn: tx, Wanted: wanted}.Scan(0, math.MaxInt, func(table.Entry) {}) })
 		s.require(!served, "the scan has passed the pool")
 	})
 }

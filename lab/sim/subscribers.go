@@ -11,8 +11,8 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
@@ -55,12 +55,12 @@ type subscriber struct {
 	end  *watch.Subscriber
 	live bool
 	// awaited is the version of key 0 that its wait is for, while waiting is set.
-	awaited kv.Seq
+	awaited table.Seq
 	waiting bool
 
 	// keys is what it has been told, up to write seq, and parts the snapshot that is arriving.
-	keys, parts map[string]kv.Entry
-	seq         kv.Seq
+	keys, parts map[string]table.Entry
+	seq         table.Seq
 	// instants is what it had after each snapshot and change, in the form of reads.
 	instants []*request
 
@@ -82,7 +82,7 @@ func (s *subscriber) String() string {
 }
 
 func (w *world) subscribe(id quorum.EnsembleID, prefix string) *subscriber {
-	s := &subscriber{w: w, ensemble: id, prefix: prefix, parts: map[string]kv.Entry{}}
+	s := &subscriber{w: w, ensemble: id, prefix: prefix, parts: map[string]table.Entry{}}
 	w.subscribers = append(w.subscribers, s)
 	s.carryOn()
 	return s
@@ -193,7 +193,7 @@ func (s *subscriber) drain() {
 	if s.waiting && settled {
 		e, _ := p.Keys.Get(keyName(0))
 		if p.Keys.Horizon().Ends(e) {
-			e = kv.Entry{}
+			e = table.Entry{}
 		}
 		s.w.require(e.Version == s.awaited, "missed wake: %v waits for version %d to change, and it is %d", s, s.awaited, e.Version)
 	}
@@ -212,7 +212,7 @@ func (s *subscriber) receive(f frame.Frame) {
 		s.checkMark(time.Duration(f.Number))
 	case frame.Position:
 		w.require(s.live, "%v gets a position without a snapshot", s)
-		s.checkPosition(kv.Seq(f.Number))
+		s.checkPosition(table.Seq(f.Number))
 	case frame.SnapshotPart, frame.SnapshotEnd:
 		for e := range f.All() {
 			s.parts[string(e.Key)] = entryOf(e)
@@ -221,30 +221,30 @@ func (s *subscriber) receive(f frame.Frame) {
 		if f.Kind == frame.SnapshotEnd {
 			w.reach("snapshot sent")
 			s.keys = s.parts
-			s.parts = map[string]kv.Entry{}
+			s.parts = map[string]table.Entry{}
 			s.live = true
-			s.arriveAt(kv.Seq(f.Number))
+			s.arriveAt(table.Seq(f.Number))
 		}
 	case frame.Changes:
 		w.require(s.live, "%v gets changes without a snapshot", s)
-		w.require(kv.Seq(f.Number) != s.seq, "%v gets write %d twice", s, s.seq)
+		w.require(table.Seq(f.Number) != s.seq, "%v gets write %d twice", s, s.seq)
 		for e := range f.All() {
 			s.apply(entryOf(e))
 			w.market.glimpse(entryOf(e))
 		}
-		s.arriveAt(kv.Seq(f.Number))
+		s.arriveAt(table.Seq(f.Number))
 	}
 }
 
-func entryOf(e frame.Entry) kv.Entry {
-	return kv.Entry{Key: e.Key, Value: e.Value, Version: kv.Seq(e.Version), Expiry: kv.Timer(e.Expiry)}
+func entryOf(e frame.Entry) table.Entry {
+	return table.Entry{Key: e.Key, Value: e.Value, Version: table.Seq(e.Version), Expiry: table.Timer(e.Expiry)}
 }
 
-func (s *subscriber) apply(e kv.Entry) {
+func (s *subscriber) apply(e table.Entry) {
 	old, present := s.keys[string(e.Key)]
 	if !e.Deletes() {
 		// A write may reach the subscriber late, and the time of day is only a guess while it is unknown.
-		if off := microseconds(kv.Wall(e.Expiry) - s.w.timeOfDay()); e.Expiry != 0 && !s.w.wildClocks {
+		if off := microseconds(table.Wall(e.Expiry) - s.w.timeOfDay()); e.Expiry != 0 && !s.w.wildClocks {
 			s.w.require(off.Abs() < 2*time.Hour, "%v is told that %q ends in %v", s, e.Key, off)
 		}
 		s.keys[string(e.Key)] = e
@@ -258,7 +258,7 @@ func (s *subscriber) apply(e kv.Entry) {
 }
 
 // arriveAt notes that the subscriber takes its keys to be the state after a write.
-func (s *subscriber) arriveAt(seq kv.Seq) {
+func (s *subscriber) arriveAt(seq table.Seq) {
 	w := s.w
 	w.say(s.node, "%v is at write %d", s, seq)
 	w.require(seq >= s.seq, "stream goes backwards: %v goes from write %d to %d", s, s.seq, seq)
@@ -285,12 +285,12 @@ func (s *subscriber) arriveAt(seq kv.Seq) {
 }
 
 func (s *subscriber) covers(key []byte) bool {
-	return bytes.HasPrefix(key, []byte(s.prefix)) && !kv.IsHorizon(key)
+	return bytes.HasPrefix(key, []byte(s.prefix)) && !table.IsHorizon(key)
 }
 
 // checkPosition checks that no subscriber of the ensemble has been shown a later write. While writes are withheld,
 // those of other prefixes may be ahead, but only since the time of the mark that follows.
-func (s *subscriber) checkPosition(seq kv.Seq) {
+func (s *subscriber) checkPosition(seq table.Seq) {
 	s.positioned = true
 	for _, other := range s.w.subscribers {
 		if s.withheld && other.prefix != s.prefix {
@@ -368,14 +368,14 @@ func (w *world) checkSubscribersArrive() {
 	w.settle()
 	for _, s := range w.subscribers {
 		stored := w.leader(s.ensemble).peer(s.ensemble).Keys.Snapshot()
-		want := map[string]kv.Entry{}
+		want := map[string]table.Entry{}
 		for e := range stored.All() {
 			if shown, present := e.Shown(); present && s.covers(e.Key) && e.Expiry == 0 {
-				shown.Kind = kv.Plain
+				shown.Kind = table.Plain
 				want[string(e.Key)] = shown
 			}
 		}
-		w.require(maps.EqualFunc(s.keys, want, kv.Entry.Equal), "stream stops short: %v has %q, and the store %q",
+		w.require(maps.EqualFunc(s.keys, want, table.Entry.Equal), "stream stops short: %v has %q, and the store %q",
 			s, slices.Sorted(maps.Keys(s.keys)), slices.Sorted(maps.Keys(want)))
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
@@ -254,7 +255,7 @@ func TestAReadWithAPlaceNoticesAKeyThatHasComeAndGone(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		key := []byte("b")
-		var stamps []kv.Seq
+		var stamps []table.Seq
 		look := func(tx *kv.Txn) {
 			turn := tx.TurnOf(2, 0, 2)
 			turn.NeedStill(key)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Holds, sold seats and losers' replies fill a cluster, while one follower misses the last part of that. It returns, and the leader dies.
@@ -48,7 +49,7 @@ func TestHoweverAClusterHasFilledItsHoldsEndAndItGrowsAgain(t *testing.T) {
 				s.require(s.within(time.Minute, anyServes(cast[1:])), "nobody serves")
 				s.pass(s.leases(2))
 				for _, n := range holds {
-					clause := fmt.Sprintf("SET {b}s%d %s%s", n, values[n], strings.Repeat("s", r.IntN(kv.ConfirmBytes+1)))
+					clause := fmt.Sprintf("SET {b}s%d %s%s", n, values[n], strings.Repeat("s", r.IntN(table.ConfirmBytes+1)))
 					if r.IntN(4) == 0 {
 						clause = fmt.Sprintf("DEL {b}s%d", n)
 					}

@@ -19,6 +19,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // followed is a cluster of tables, and the archive that follows it. Cut n is at second n, plus skew.
@@ -26,8 +27,8 @@ type followed struct {
 	*Archive
 	t          *testing.T
 	random     *rand.Rand
-	tables     [4]kv.Table
-	pinned     map[quorum.EnsembleID]kv.Snapshot
+	tables     [4]table.Table
+	pinned     map[quorum.EnsembleID]table.Snapshot
 	cuts, skew int
 	warnings   []error
 }
@@ -54,8 +55,8 @@ func (f *followed) restart() {
 
 // basis gives each ensemble a clock of its own.
 func (f *followed) basis(ensemble int) kv.Basis {
-	now := kv.Times{Elapsed: elapsed.Time(1e6 * (f.cuts + 1000*ensemble + 1))}
-	return kv.Basis{Keys: &f.tables[ensemble], Now: now, Next: kv.Seq(f.cuts + 1)}
+	now := table.Times{Elapsed: elapsed.Time(1e6 * (f.cuts + 1000*ensemble + 1))}
+	return kv.Basis{Keys: &f.tables[ensemble], Now: now, Next: table.Seq(f.cuts + 1)}
 }
 
 // change sells, holds and releases seats.
@@ -63,12 +64,12 @@ func (f *followed) change(keys int) {
 	for range keys {
 		seat := f.random.IntN(1000)
 		b := f.basis(seat % len(f.tables))
-		e := kv.Entry{Key: fmt.Append(nil, "seat", seat), Value: fmt.Append(nil, f.random.Int()), Version: b.Next}
+		e := table.Entry{Key: fmt.Append(nil, "seat", seat), Value: fmt.Append(nil, f.random.Int()), Version: b.Next}
 		switch f.random.IntN(4) {
 		case 0:
-			e = kv.Entry{Key: e.Key}
+			e = table.Entry{Key: e.Key}
 		case 1:
-			e.Expiry = ^kv.Timer(b.Now.Elapsed + 3e6)
+			e.Expiry = ^table.Timer(b.Now.Elapsed + 3e6)
 		}
 		b.Keys.Apply(e)
 	}
@@ -77,7 +78,7 @@ func (f *followed) change(keys int) {
 // cut calls meanwhile when the file is half written, and waits for any fold or check.
 func (f *followed) cut(meanwhile func() error) error {
 	f.cuts++
-	before, after := f.pinned, map[quorum.EnsembleID]kv.Snapshot{}
+	before, after := f.pinned, map[quorum.EnsembleID]table.Snapshot{}
 	for i := range f.tables {
 		after[quorum.EnsembleID(i)] = f.basis(i).Snapshot()
 	}
@@ -112,7 +113,7 @@ func (f *followed) plain() map[string]string {
 	for _, keys := range f.pinned {
 		var stream bytes.Buffer
 		must(f.t, Write(&stream, keys))
-		must(f.t, read(&stream, func(e kv.Entry) error { want[string(e.Key)] = describe(e); return nil }))
+		must(f.t, read(&stream, func(e table.Entry) error { want[string(e.Key)] = describe(e); return nil }))
 	}
 	return want
 }
@@ -133,7 +134,7 @@ func wantCut(t *testing.T, dir string, at time.Time, cut int, want map[string]st
 	must(t, b.Load(t.Context(), 3, func(_ context.Context, _ int, entries []byte) error {
 		mu.Lock()
 		defer mu.Unlock()
-		return Entries(entries, func(e kv.Entry) error { got[string(e.Key)] += describe(e); return nil })
+		return Entries(entries, func(e table.Entry) error { got[string(e.Key)] += describe(e); return nil })
 	}, func(int) {}))
 	if !b.Started.Equal(second(cut)) || !maps.Equal(got, want) || b.Total().Keys != len(want) {
 		t.Fatalf("got %d keys of %v, which are not the %d of cut %d", len(got), b.Started, len(want), cut)
@@ -158,7 +159,7 @@ func TestEveryCutWithinTheRetentionRestoresAsAPlainBackupWould(t *testing.T) {
 		case 4:
 			f.restart()
 		case 5:
-			f.tables[2] = kv.Table{}
+			f.tables[2] = table.Table{}
 			delete(f.pinned, quorum.EnsembleID(2+cut%2))
 		}
 		f.step(cut % 3 * 600)
@@ -176,7 +177,7 @@ func TestEveryCutWithinTheRetentionRestoresAsAPlainBackupWould(t *testing.T) {
 
 func TestACutSavesOnlyWhatHasChanged(t *testing.T) {
 	f := follow(t, time.Hour)
-	f.tables[0].Apply(kv.Entry{Key: []byte("plan"), Value: make([]byte, kv.MaxValueBytes), Version: 1})
+	f.tables[0].Apply(table.Entry{Key: []byte("plan"), Value: make([]byte, table.MaxValueBytes), Version: 1})
 	f.step(5000)
 	f.restart()
 	f.step(1)
@@ -196,7 +197,7 @@ func TestACutSavesOnlyWhatHasChanged(t *testing.T) {
 
 func TestAnIdleClusterTakesBoundedSpaceToo(t *testing.T) {
 	f := follow(t, 0)
-	f.tables[0].Apply(kv.Entry{Key: []byte("plan"), Value: make([]byte, kv.MaxValueBytes), Version: 1})
+	f.tables[0].Apply(table.Entry{Key: []byte("plan"), Value: make([]byte, table.MaxValueBytes), Version: 1})
 	for range longestChain + 2 {
 		f.step(0)
 	}

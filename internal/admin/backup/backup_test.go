@@ -17,7 +17,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/durable"
 	"github.com/brightgate/tutti/internal/base/slot"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func must(t testing.TB, err error) {
@@ -27,7 +27,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func describe(e kv.Entry) string { return fmt.Sprint(len(e.Value), checksum(e)) }
+func describe(e table.Entry) string { return fmt.Sprint(len(e.Value), checksum(e)) }
 
 // fakeCut implements Cut.
 type fakeCut func(ctx context.Context, ensemble int, keep func(io.Reader) error) error
@@ -46,9 +46,9 @@ func cutOf(export fakeCut) Source {
 
 // save backs up four ensembles, each of whose first stream breaks off, and returns their keys.
 func save(t *testing.T, keys, valueBytes int) (dir string, want map[string]string) {
-	tables, want := make([]kv.Table, 4), map[string]string{}
+	tables, want := make([]table.Table, 4), map[string]string{}
 	for i := range keys {
-		e := kv.Entry{Key: fmt.Append(nil, "seat", i), Value: make([]byte, valueBytes>>(i%21)), Version: kv.Seq(i + 1), Expiry: kv.Timer(i % 2 * i)}
+		e := table.Entry{Key: fmt.Append(nil, "seat", i), Value: make([]byte, valueBytes>>(i%21)), Version: table.Seq(i + 1), Expiry: table.Timer(i % 2 * i)}
 		tables[slot.Ensemble(slot.Of(e.Key), len(tables))].Apply(e)
 		want[string(e.Key)] = describe(e)
 	}
@@ -78,7 +78,7 @@ func TestABackupIsDatedAtItsInstant(t *testing.T) {
 }
 
 func TestEveryKeyReachesItsNewEnsembleOnce(t *testing.T) {
-	dir, want := save(t, 200, kv.MaxValueBytes)
+	dir, want := save(t, 200, table.MaxValueBytes)
 	b, err := Open(t.Context(), dir)
 	must(t, err)
 	for _, ensembles := range []int{1, 7, slot.Count} {
@@ -87,8 +87,8 @@ func TestEveryKeyReachesItsNewEnsembleOnce(t *testing.T) {
 		must(t, b.Load(t.Context(), ensembles, func(_ context.Context, ensemble int, entries []byte) error {
 			mu.Lock()
 			defer mu.Unlock()
-			return Entries(entries, func(e kv.Entry) error {
-				if slot.Ensemble(slot.Of(e.Key), ensembles) != ensemble || len(entries) > kv.MaxWriteBytes {
+			return Entries(entries, func(e table.Entry) error {
+				if slot.Ensemble(slot.Of(e.Key), ensembles) != ensemble || len(entries) > table.MaxWriteBytes {
 					return fmt.Errorf("%s was sent to ensemble %d, in %d bytes", e.Key, ensemble, len(entries))
 				}
 				got[string(e.Key)] += describe(e)
@@ -149,24 +149,24 @@ func TestARestoreComesAfterTheBackupAndItsVersions(t *testing.T) {
 	if least := b.LeastGeneration(); least != finished {
 		t.Errorf("the least generation is %d", least)
 	}
-	b.Files[0].Newest = kv.FirstSeq(finished+5) + 1
-	if least := b.LeastGeneration(); kv.FirstSeq(least) < b.Files[0].Newest {
+	b.Files[0].Newest = table.FirstSeq(finished+5) + 1
+	if least := b.LeastGeneration(); table.FirstSeq(least) < b.Files[0].Newest {
 		t.Errorf("generation %d repeats the backup's versions", least)
 	}
 }
 
 func FuzzRead(f *testing.F) {
-	var table kv.Table
-	table.Apply(kv.Entry{Key: []byte("seat"), Value: []byte("sold"), Version: 1})
+	var keys table.Table
+	keys.Apply(table.Entry{Key: []byte("seat"), Value: []byte("sold"), Version: 1})
 	var stream bytes.Buffer
-	must(f, Write(&stream, table.Snapshot()))
+	must(f, Write(&stream, keys.Snapshot()))
 	f.Add(stream.Bytes())
-	f.Fuzz(func(_ *testing.T, b []byte) { _ = read(bytes.NewReader(b), func(kv.Entry) error { return nil }) })
+	f.Fuzz(func(_ *testing.T, b []byte) { _ = read(bytes.NewReader(b), func(table.Entry) error { return nil }) })
 }
 
 // A restore that is run again keeps the keys that are present, so no wrong one may ever be sent.
 func TestNothingIsLoadedFromAFileThatHasChangedSinceItWasChecked(t *testing.T) {
-	dir, want := save(t, 200, kv.MaxValueBytes)
+	dir, want := save(t, 200, table.MaxValueBytes)
 	b, err := Open(t.Context(), dir)
 	must(t, err)
 	path := b.Files[0].path(dir)
@@ -183,7 +183,7 @@ func TestNothingIsLoadedFromAFileThatHasChangedSinceItWasChecked(t *testing.T) {
 	for i, changed := range append(changes, other, append(bytes.Clone(whole), 0)) {
 		must(t, os.WriteFile(path, changed, 0o600))
 		err := b.Load(t.Context(), 1, func(_ context.Context, _ int, entries []byte) error {
-			return Entries(entries, func(e kv.Entry) error {
+			return Entries(entries, func(e table.Entry) error {
 				if describe(e) != want[string(e.Key)] {
 					t.Errorf("change %d: %.20q was sent, and is not as it was saved", i, e.Key)
 				}
@@ -199,11 +199,11 @@ func TestNothingIsLoadedFromAFileThatHasChangedSinceItWasChecked(t *testing.T) {
 // seatSource gives one ensemble with one seat, after calling before.
 func seatSource(owner string, before func()) Source {
 	return cutOf(func(_ context.Context, _ int, keep func(io.Reader) error) error {
-		var table kv.Table
-		table.Apply(kv.Entry{Key: []byte("seat"), Value: []byte(owner), Version: 1})
+		var keys table.Table
+		keys.Apply(table.Entry{Key: []byte("seat"), Value: []byte(owner), Version: 1})
 		var stream bytes.Buffer
 		before()
-		return errors.Join(Write(&stream, table.Snapshot()), keep(&stream))
+		return errors.Join(Write(&stream, keys.Snapshot()), keep(&stream))
 	})
 }
 
@@ -248,12 +248,12 @@ func TestABackupHoldsNothingOfACutThatWasLost(t *testing.T) {
 			if first && ensemble == ensembles-1 {
 				return ErrCutLost
 			}
-			var table kv.Table
+			var stored table.Table
 			if first || ensemble == 1 {
-				table.Apply(kv.Entry{Key: []byte("seat"), Version: kv.Seq(cuts)})
+				stored.Apply(table.Entry{Key: []byte("seat"), Version: table.Seq(cuts)})
 			}
 			var stream bytes.Buffer
-			return errors.Join(Write(&stream, table.Snapshot()), keep(&stream))
+			return errors.Join(Write(&stream, stored.Snapshot()), keep(&stream))
 		}), nil
 	}
 	dir, m := t.TempDir(), &Manifest{Ensembles: ensembles}
@@ -292,7 +292,7 @@ func TestABackupOfAnEarlierReleaseIsRead(t *testing.T) {
 	must(t, err)
 	left := len(want)
 	must(t, b.Load(t.Context(), 1, func(_ context.Context, _ int, entries []byte) error {
-		return Entries(entries, func(kv.Entry) error { left--; return nil })
+		return Entries(entries, func(table.Entry) error { left--; return nil })
 	}, func(int) {}))
 	if left != 0 {
 		t.Errorf("%d keys were not loaded", left)
@@ -336,7 +336,7 @@ func TestEveryNameOnTheWayToABackupIsSynced(t *testing.T) {
 	dir := filepath.Join(top, "backups", "2027", "january", "friday")
 	empty := cutOf(func(_ context.Context, _ int, keep func(io.Reader) error) error {
 		var stream bytes.Buffer
-		return errors.Join(Write(&stream, new(kv.Table).Snapshot()), keep(&stream))
+		return errors.Join(Write(&stream, new(table.Table).Snapshot()), keep(&stream))
 	})
 	must(t, Save(t.Context(), dir, &Manifest{Ensembles: 1}, time.Now, empty, func(int) {}))
 	for name := filepath.Join(dir, manifestName); name != top; name = filepath.Dir(name) {

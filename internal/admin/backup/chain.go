@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A chain is the files that make up one cut: a whole one, and all the changes since. They have been checked,
@@ -27,7 +28,7 @@ type chain struct {
 	// places has each ensemble's pieces in order, from its last replacing one.
 	places map[int][]place
 	growth
-	hasher kv.Hasher
+	hasher table.Hasher
 }
 
 type place struct {
@@ -75,7 +76,7 @@ func errTooEarly(asked, earliest time.Time) error {
 func openChain(ctx context.Context, dir string, files []cutFile) (*chain, error) {
 	var secret [32]byte
 	rand.Read(secret[:])
-	c := &chain{places: map[int][]place{}, hasher: kv.NewHasher(secret)}
+	c := &chain{places: map[int][]place{}, hasher: table.NewHasher(secret)}
 	for i, f := range files[lastWhole(files):] {
 		if err := c.extend(ctx, dir, f); err != nil {
 			c.close()
@@ -133,19 +134,19 @@ func (c *chain) close() {
 }
 
 // replay returns an ensemble as its leader pinned it. It reads nothing but what openChain checked.
-func (c *chain) replay(ensemble int) (_ kv.Snapshot, err error) {
-	table := kv.NewTable(c.hasher)
-	basis := kv.Basis{Keys: &table}
+func (c *chain) replay(ensemble int) (_ table.Snapshot, err error) {
+	keys := table.NewTable(c.hasher)
+	basis := kv.Basis{Keys: &keys}
 	var p piece
 	for _, at := range c.places[ensemble] {
 		if p, err = readPiece(io.NewSectionReader(at.file, at.offset, maxPieceBytes), p); err == nil && p.sum() != at.sum {
 			err = errChanged
 		}
 		if err == nil {
-			err = changes(p.body(), func(e kv.Entry) error { table.Apply(e); return nil })
+			err = changes(p.body(), func(e table.Entry) error { keys.Apply(e); return nil })
 		}
 		if err != nil {
-			return kv.Snapshot{}, damaged(at.file.Name(), err)
+			return table.Snapshot{}, damaged(at.file.Name(), err)
 		}
 		basis.Now.Elapsed = p.clock()
 	}
@@ -153,7 +154,7 @@ func (c *chain) replay(ensemble int) (_ kv.Snapshot, err error) {
 }
 
 // each replays every ensemble, with so many in memory at once.
-func (c *chain) each(ctx context.Context, atOnce int, visit func(ensemble int, keys kv.Snapshot) error) error {
+func (c *chain) each(ctx context.Context, atOnce int, visit func(ensemble int, keys table.Snapshot) error) error {
 	group, replaying := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
 	for ensemble := 0; ensemble < c.Ensembles && replaying.Err() == nil; ensemble++ {
@@ -201,7 +202,7 @@ func openCut(ctx context.Context, dir string, files []cutFile) (*Backup, error) 
 	if err != nil {
 		return nil, err
 	}
-	visitLive := func(keys kv.Snapshot, visit func(kv.Entry)) {
+	visitLive := func(keys table.Snapshot, visit func(table.Entry)) {
 		for e := range keys.All() {
 			if e, live := keys.Portable(e); live {
 				visit(e)
@@ -209,15 +210,15 @@ func openCut(ctx context.Context, dir string, files []cutFile) (*Backup, error) 
 		}
 	}
 	b := &Backup{Manifest: &c.Manifest, Close: c.close, OneOfMany: true, Skipped: skipped}
-	b.reread = func(ctx context.Context, ensemble int, visit func(kv.Entry)) error {
+	b.reread = func(ctx context.Context, ensemble int, visit func(table.Entry)) error {
 		keys, err := c.replay(ensemble)
 		visitLive(keys, visit)
 		return cmp.Or(err, ctx.Err())
 	}
 	b.Files = make([]File, c.Ensembles)
-	if err := c.each(ctx, Parallel, func(ensemble int, keys kv.Snapshot) error {
+	if err := c.each(ctx, Parallel, func(ensemble int, keys table.Snapshot) error {
 		b.Files[ensemble].Ensemble = ensemble
-		visitLive(keys, func(e kv.Entry) {
+		visitLive(keys, func(e table.Entry) {
 			b.Files[ensemble].add(1, len(e.Key)+len(e.Value), e.Version)
 			b.noteCommit(e)
 		})

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/base/slot"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A load keeps a batch for each ensemble, and sends them all when they hold pendingBytes.
@@ -33,7 +33,7 @@ type Backup struct {
 	// Skipped has the damaged files that the cut was put together without.
 	Skipped []string
 	// reread visits the entries of one of the Files, and none that has changed since it was checked.
-	reread func(ctx context.Context, file int, visit func(kv.Entry)) error
+	reread func(ctx context.Context, file int, visit func(table.Entry)) error
 	// committed has the parts of requests across slots that had taken effect, though their keys may still have been marked.
 	committed sync.Map
 }
@@ -64,7 +64,7 @@ func openPlain(ctx context.Context, dir string, at time.Time) (*Backup, error) {
 		return nil, errTooEarly(at, m.Started)
 	}
 	b, sums := &Backup{Manifest: m, Close: func() {}}, make([][]blockSum, len(m.Files))
-	b.reread = func(ctx context.Context, i int, visit func(kv.Entry)) error {
+	b.reread = func(ctx context.Context, i int, visit func(table.Entry)) error {
 		unchanged := func(block int, sum blockSum) error {
 			if block >= len(sums[i]) || sum != sums[i][block] {
 				return errChanged
@@ -88,7 +88,7 @@ func openPlain(ctx context.Context, dir string, at time.Time) (*Backup, error) {
 	return b, nil
 }
 
-func (b *Backup) noteCommit(e kv.Entry) {
+func (b *Backup) noteCommit(e table.Entry) {
 	for _, part := range participant.CommittedParts(e) {
 		b.committed.Store(string(part.Name()), nil)
 	}
@@ -99,7 +99,7 @@ func (b *Backup) isCommitted(part []byte) bool {
 	return found
 }
 
-func scan(ctx context.Context, dir string, want File, check func(int, blockSum) error, visit func(kv.Entry)) error {
+func scan(ctx context.Context, dir string, want File, check func(int, blockSum) error, visit func(table.Entry)) error {
 	path := want.path(dir)
 	f, err := os.Open(path)
 	if err != nil {
@@ -107,7 +107,7 @@ func scan(ctx context.Context, dir string, want File, check func(int, blockSum) 
 	}
 	defer f.Close()
 	got := File{Ensemble: want.Ensemble}
-	switch err := got.describe(&blockReader{file: f, check: check}, func(e kv.Entry) error { visit(e); return ctx.Err() }); {
+	switch err := got.describe(&blockReader{file: f, check: check}, func(e table.Entry) error { visit(e); return ctx.Err() }); {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case err != nil && !errors.Is(err, errMismatch):
@@ -123,7 +123,7 @@ func scan(ctx context.Context, dir string, want File, check func(int, blockSum) 
 // LeastGeneration returns the earliest generation in which the backup can be restored. The
 // versions of an earlier one could repeat some that its cluster has used.
 func (b *Backup) LeastGeneration() uint32 {
-	afterVersions := uint32(b.Total().Newest/kv.FirstSeq(1)) + 1
+	afterVersions := uint32(b.Total().Newest/table.FirstSeq(1)) + 1
 	return max(uint32(b.Finished.Unix()), afterVersions)
 }
 
@@ -148,7 +148,7 @@ func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progres
 			send(ensemble)
 		}
 	}
-	add := func(e kv.Entry) {
+	add := func(e table.Entry) {
 		left--
 		e, restored := e.Settled(b.isCommitted)
 		if !restored {

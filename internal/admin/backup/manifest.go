@@ -16,7 +16,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/durable"
 	"github.com/brightgate/tutti/internal/protocol/compat"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 const (
@@ -74,16 +74,16 @@ type File struct {
 	Ensemble int `json:"ensemble"`
 	Keys     int `json:"keys"`
 	// Bytes is the size of the keys and values, and Newest their highest version.
-	Bytes  int    `json:"bytes"`
-	Newest kv.Seq `json:"newest_version"`
-	SHA256 string `json:"sha256"`
+	Bytes  int       `json:"bytes"`
+	Newest table.Seq `json:"newest_version"`
+	SHA256 string    `json:"sha256"`
 }
 
 func (f *File) path(dir string) string {
 	return filepath.Join(dir, fmt.Sprintf("%05d.keys", f.Ensemble))
 }
 
-func (f *File) add(keys, bytes int, newest kv.Seq) {
+func (f *File) add(keys, bytes int, newest table.Seq) {
 	f.Keys += keys
 	f.Bytes += bytes
 	f.Newest = max(f.Newest, newest)

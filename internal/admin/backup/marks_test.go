@@ -12,19 +12,20 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-func change(table *kv.Table, run func(*kv.Txn)) {
+func change(keys *table.Table, run func(*kv.Txn)) {
 	var tx kv.Txn
-	tx.Begin(kv.Basis{Keys: table, Settled: true, Next: 1})
+	tx.Begin(kv.Basis{Keys: keys, Settled: true, Next: 1})
 	run(&tx)
 	for _, change := range tx.Changes() {
-		table.Apply(change)
+		keys.Apply(change)
 	}
 }
 
 // restored backs tables up, and returns the entries that a restore sends.
-func restored(t *testing.T, tables []kv.Table, settings *Settings) (got []kv.Entry) {
+func restored(t *testing.T, tables []table.Table, settings *Settings) (got []table.Entry) {
 	dir := t.TempDir()
 	must(t, Save(t.Context(), dir, &Manifest{Ensembles: len(tables), Settings: settings}, time.Now, cutOf(func(_ context.Context, ensemble int, keep func(io.Reader) error) error {
 		var stream bytes.Buffer
@@ -39,7 +40,7 @@ func restored(t *testing.T, tables []kv.Table, settings *Settings) (got []kv.Ent
 	must(t, b.Load(t.Context(), 3, func(_ context.Context, _ int, entries []byte) error {
 		mu.Lock()
 		defer mu.Unlock()
-		return Entries(entries, func(e kv.Entry) error {
+		return Entries(entries, func(e table.Entry) error {
 			got = append(got, e)
 			return nil
 		})
@@ -48,17 +49,17 @@ func restored(t *testing.T, tables []kv.Table, settings *Settings) (got []kv.Ent
 }
 
 func TestMarksAreSettledByTheCommitsInOtherFiles(t *testing.T) {
-	tables := make([]kv.Table, 2)
-	large := func(b byte) []byte { return bytes.Repeat([]byte{b}, kv.MaxValueBytes) }
+	tables := make([]table.Table, 2)
+	large := func(b byte) []byte { return bytes.Repeat([]byte{b}, table.MaxValueBytes) }
 	for id, key := range []string{"committed", "undecided"} {
 		change(&tables[0], func(tx *kv.Txn) { tx.Set([]byte(key), large('o'), 0) })
 		change(&tables[0], func(tx *kv.Txn) {
-			part := basket.Part{Attempt: basket.Attempt{ID: [16]byte{byte(id)}}, Place: basket.Place{Number: 1}}
+			part := basket.Part{Attempt: basket.Attempt{ID: [16]byte{byte(id)}}, PartID: basket.PartID{Number: 1}}
 			participant.Prepare(tx, part, []basket.Clause{{Verb: basket.Set, Key: []byte(key), Value: large('n')}})
 		})
 	}
 	change(&tables[1], func(tx *kv.Txn) {
-		participant.Decide(tx, nil, &basket.Decision{Commit: basket.Commit{Places: []basket.Place{{Number: 1}}}, By: 1})
+		participant.Decide(tx, nil, &basket.Decision{Commit: basket.Commit{Places: []basket.PartID{{Number: 1}}}, By: 1})
 	})
 	got := map[string]byte{}
 	for _, e := range restored(t, tables, nil) {
@@ -72,15 +73,15 @@ func TestMarksAreSettledByTheCommitsInOtherFiles(t *testing.T) {
 func TestAReplyFromBeforeALossStaysOutdatedThroughRestores(t *testing.T) {
 	const loss = 7
 	for named, want := range map[uint32]basket.Standing{0: basket.Outdated, loss - 1: basket.Outdated, loss: basket.Superseded} {
-		tables, request := make([]kv.Table, 1), []byte("order")
+		tables, request := make([]table.Table, 1), []byte("order")
 		change(&tables[0], func(tx *kv.Txn) {
-			sale := basket.Decision{Commit: basket.Commit{Places: []basket.Place{{Number: 1}}}, By: 1, Keep: time.Hour, LastLoss: named}
+			sale := basket.Decision{Commit: basket.Commit{Places: []basket.PartID{{Number: 1}}}, By: 1, Keep: time.Hour, LastLoss: named}
 			sale.Result.Versions = []uint64{1}
 			participant.Decide(tx, request, &sale)
 		})
 		for _, generation := range []uint32{loss, 0} {
 			entries := restored(t, tables, &Settings{Generation: generation})
-			tables = make([]kv.Table, 1)
+			tables = make([]table.Table, 1)
 			change(&tables[0], func(tx *kv.Txn) {
 				for _, e := range entries {
 					tx.Restore(e)

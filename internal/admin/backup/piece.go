@@ -8,8 +8,8 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A piece is some of one ensemble's changes between two cuts, on the wire and in a file. Those of different
@@ -37,7 +37,7 @@ const (
 const (
 	kindAt, ensembleAt, clockAt, bodyAt = 4, 5, 9, 17
 
-	maxPieceBytes = chunkBytes + 2*kv.MaxWriteBytes
+	maxPieceBytes = chunkBytes + 2*table.MaxWriteBytes
 )
 
 func beginPiece(room []byte, kind pieceKind, ensemble int, clock elapsed.Time) piece {
@@ -92,7 +92,7 @@ func readPieces(r io.Reader, visit func(piece) error) (trailer []byte, err error
 
 // WriteChanges sends w what has changed in a node's ensembles from one cut to the next. One that the node did not
 // lead at the first is sent whole. A stream that breaks off does no harm if a complete one follows it.
-func WriteChanges(w io.Writer, before, after map[quorum.EnsembleID]kv.Snapshot) error {
+func WriteChanges(w io.Writer, before, after map[quorum.EnsembleID]table.Snapshot) error {
 	out := pieceWriter{to: w}
 	for id, keys := range after {
 		kind := amending
@@ -115,7 +115,7 @@ type pieceWriter struct {
 
 // write sends nothing for an ensemble that is as it was, and has no use for its clock. It fails unless
 // the changes make up the difference between the two digests, so none can have been missed.
-func (w *pieceWriter) write(kind pieceKind, ensemble int, base, keys kv.Snapshot) error {
+func (w *pieceWriter) write(kind pieceKind, ensemble int, base, keys table.Snapshot) error {
 	p, digest := beginPiece(w.room, kind, ensemble, keys.Elapsed()), base.Digest()
 	for was, is := range keys.ChangesSince(base) {
 		if !was.Deletes() {

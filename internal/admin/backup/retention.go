@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // This file bounds an Archive. Now and then it folds a chain into a whole file, which asks nothing of the nodes.
@@ -160,8 +160,8 @@ func fold(ctx context.Context, dir string, files []cutFile) (int64, error) {
 	file := files[len(files)-1]
 	file.whole = true
 	return file.write(dir, trailer{Manifest: c.Manifest, Cut: c.Cut}, func(w io.Writer) error {
-		return c.each(ctx, foldsAtOnce, func(ensemble int, keys kv.Snapshot) error {
-			return (&pieceWriter{to: w}).write(replacing, ensemble, kv.Snapshot{}, keys)
+		return c.each(ctx, foldsAtOnce, func(ensemble int, keys table.Snapshot) error {
+			return (&pieceWriter{to: w}).write(replacing, ensemble, table.Snapshot{}, keys)
 		})
 	})
 }

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/base/durable"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Parallel is how many ensembles are read at once.
@@ -182,7 +182,7 @@ func saveFile(dir string, ensemble int, stream io.Reader) (File, error) {
 	if err != nil {
 		return file, err
 	}
-	err = file.describe(io.TeeReader(stream, f), func(kv.Entry) error { return nil })
+	err = file.describe(io.TeeReader(stream, f), func(table.Entry) error { return nil })
 	if err != nil || file.Keys == 0 {
 		return file, errors.Join(err, discard(f))
 	}
@@ -190,9 +190,9 @@ func saveFile(dir string, ensemble int, stream io.Reader) (File, error) {
 }
 
 // describe fills f in from a stream, and visits its entries.
-func (f *File) describe(stream io.Reader, visit func(kv.Entry) error) error {
+func (f *File) describe(stream io.Reader, visit func(table.Entry) error) error {
 	sum := sha256.New()
-	err := read(io.TeeReader(stream, sum), func(e kv.Entry) error {
+	err := read(io.TeeReader(stream, sum), func(e table.Entry) error {
 		f.add(1, len(e.Key)+len(e.Value), e.Version)
 		return visit(e)
 	})

@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // An ensemble's keys are one stream, on the wire and in its file: chunks of entries, each after
@@ -22,15 +22,15 @@ const (
 	lengthBytes   = 4
 	digestBytes   = 8
 	chunkBytes    = 64 << 10
-	maxChunkBytes = chunkBytes + 3*kv.MaxValueBytes
+	maxChunkBytes = chunkBytes + 3*table.MaxValueBytes
 )
 
 var errMismatch = errors.New("its keys do not match their digest")
 
-func checksum(e kv.Entry) kv.Digest { return kv.Hasher{}.Digest(e) }
+func checksum(e table.Entry) table.Digest { return table.Hasher{}.Digest(e) }
 
 // Write sends the keys that are live in a leader's snapshot to w, a chunk at a time.
-func Write(w io.Writer, s kv.Snapshot) error {
+func Write(w io.Writer, s table.Snapshot) error {
 	chunk := make([]byte, lengthBytes)
 	flush := func() error {
 		binary.LittleEndian.PutUint32(chunk, uint32(len(chunk)-lengthBytes))
@@ -38,7 +38,7 @@ func Write(w io.Writer, s kv.Snapshot) error {
 		chunk = chunk[:lengthBytes]
 		return err
 	}
-	var digest, sum kv.Digest
+	var digest, sum table.Digest
 	for e := range s.All() {
 		digest += s.Hasher().Digest(e)
 		e, live := s.Portable(e)
@@ -67,10 +67,10 @@ func Write(w io.Writer, s kv.Snapshot) error {
 
 // read visits the entries of a stream, which are valid during the visit. They can be trusted
 // only once it has returned nil.
-func read(r io.Reader, visit func(kv.Entry) error) error {
+func read(r io.Reader, visit func(table.Entry) error) error {
 	var (
 		buffer []byte
-		sum    kv.Digest
+		sum    table.Digest
 	)
 	next := func(n int) (err error) {
 		buffer, err = readMore(r, buffer[:0], n)
@@ -89,14 +89,14 @@ func read(r io.Reader, visit func(kv.Entry) error) error {
 		if err := next(int(length)); err != nil {
 			return err
 		}
-		if err := Entries(buffer, func(e kv.Entry) error { sum += checksum(e); return visit(e) }); err != nil {
+		if err := Entries(buffer, func(e table.Entry) error { sum += checksum(e); return visit(e) }); err != nil {
 			return err
 		}
 	}
 	if err := next(digestBytes); err != nil {
 		return err
 	}
-	digest := kv.Digest(binary.LittleEndian.Uint64(buffer))
+	digest := table.Digest(binary.LittleEndian.Uint64(buffer))
 	if next(1) == nil {
 		return errors.New("it goes on after its end")
 	}
@@ -117,8 +117,8 @@ func readMore(r io.Reader, b []byte, n int) ([]byte, error) {
 }
 
 // Entries visits a run of encoded entries, which alias it.
-func Entries(encoded []byte, visit func(kv.Entry) error) error {
-	return changes(encoded, func(e kv.Entry) error {
+func Entries(encoded []byte, visit func(table.Entry) error) error {
+	return changes(encoded, func(e table.Entry) error {
 		if e.Deletes() {
 			return codec.ErrMalformed
 		}
@@ -127,9 +127,9 @@ func Entries(encoded []byte, visit func(kv.Entry) error) error {
 }
 
 // changes is Entries for a run that may also delete keys.
-func changes(encoded []byte, visit func(kv.Entry) error) error {
+func changes(encoded []byte, visit func(table.Entry) error) error {
 	for r := codec.NewReader(encoded); r.More(); {
-		e := kv.ReadEntry(&r)
+		e := table.ReadEntry(&r)
 		if r.Require(e.Fits()); r.Err() != nil {
 			return r.Err()
 		}

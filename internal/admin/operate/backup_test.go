@@ -29,7 +29,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/rpc"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
@@ -227,7 +227,7 @@ func TestClientsNeverSeeAPartOfABackup(t *testing.T) {
 	c.succeeds("restore "+dir, "Restored.")
 	c.fails("status", "tutti open")
 	c.succeeds("open", "Every ensemble is serving")
-	if err := late.Import(devtest.Context(t), 0, kv.Entry{Version: 1}.Append(nil)); !rpc.Refused(err) {
+	if err := late.Import(devtest.Context(t), 0, table.Entry{Version: 1}.Append(nil)); !rpc.Refused(err) {
 		t.Errorf("a batch that arrived after the restore was not refused: %v", err)
 	}
 	c.succeeds("status", "20,000 in")

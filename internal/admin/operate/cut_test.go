@@ -17,7 +17,7 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/rpc"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
@@ -64,7 +64,7 @@ func (ch *chains) checkBackup(dir string) {
 	must(t, b.Load(t.Context(), 1, func(_ context.Context, _ int, entries []byte) error {
 		mu.Lock()
 		defer mu.Unlock()
-		return backup.Entries(entries, func(e kv.Entry) error {
+		return backup.Entries(entries, func(e table.Entry) error {
 			var w, step int64
 			_, err := fmt.Sscan(string(e.Key), &w, &step)
 			steps[w] = append(steps[w], step)

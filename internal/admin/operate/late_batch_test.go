@@ -10,7 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/auth"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
 )
@@ -58,7 +58,7 @@ func TestALeaderThatHasNotHeardOfTheEndOfARestoreTakesNoBatch(t *testing.T) {
 	defer cancel()
 	for ensemble := range ensembles {
 		calls.Go(func() {
-			if late.Import(sending, ensemble, kv.Entry{Key: []byte("seat"), Value: []byte("ann"), Version: 1}.Append(nil)) == nil {
+			if late.Import(sending, ensemble, table.Entry{Key: []byte("seat"), Value: []byte("ann"), Version: 1}.Append(nil)) == nil {
 				t.Errorf("ensemble %d took a batch after the restore was over", ensemble)
 			}
 		})

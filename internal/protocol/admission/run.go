@@ -7,7 +7,7 @@ package admission
 type Sent struct {
 	Writes bool
 	Fate   Fate
-	Doubt  *Doubt
+	Doubt  *RetryState
 }
 
 // Settle returns how many commands at the start of a run are over, and leaves in each one's Fate what its caller is to

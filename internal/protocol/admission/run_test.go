@@ -9,10 +9,10 @@ import (
 )
 
 func TestWhichCommandsOfARunAreSettled(t *testing.T) {
-	read := func(f Fate) Sent { return Sent{false, f, new(Doubt)} }
-	write := func(f Fate) Sent { return Sent{true, f, new(Doubt)} }
-	named := func(f Fate) Sent { return Sent{true, f, &Doubt{Keep: time.Minute}} }
-	resent := func(f Fate) Sent { return Sent{true, f, &Doubt{Keep: time.Minute, raised: true}} }
+	read := func(f Fate) Sent { return Sent{false, f, new(RetryState)} }
+	write := func(f Fate) Sent { return Sent{true, f, new(RetryState)} }
+	named := func(f Fate) Sent { return Sent{true, f, &RetryState{Keep: time.Minute}} }
+	resent := func(f Fate) Sent { return Sent{true, f, &RetryState{Keep: time.Minute, raised: true}} }
 	for name, test := range map[string]struct {
 		run  []Sent
 		told []Fate
@@ -40,7 +40,7 @@ func TestWhichCommandsOfARunAreSettled(t *testing.T) {
 
 func TestNoCopyStartsAfterHalfOfTheKeep(t *testing.T) {
 	const second = mono.Time(time.Second)
-	d := Doubt{Keep: 10 * time.Second}
+	d := RetryState{Keep: 10 * time.Second}
 	d.Sending(1 * second)
 	if left := d.Left(20*second, time.Hour); left != time.Hour {
 		t.Errorf("a write that cannot have applied has %v left", left)

@@ -95,7 +95,7 @@ type Coordinator struct {
 }
 
 type part struct {
-	Place
+	PartID
 	// clauses are the request's, by index. Its vote is on those that were last sent.
 	clauses, sent []int
 	bytes         int
@@ -138,7 +138,7 @@ func (c *Coordinator) partIn(s int) *part {
 		at++
 	}
 	if at == len(c.parts) || c.parts[at].Slot != s {
-		c.parts = slices.Insert(c.parts, at, part{Place: Place{Slot: s}, clauses: make([]int, 0, 8)})
+		c.parts = slices.Insert(c.parts, at, part{PartID: PartID{Slot: s}, clauses: make([]int, 0, 8)})
 	}
 	return &c.parts[at]
 }
@@ -245,7 +245,7 @@ func (c *Coordinator) sendHome(s Step, d *Decision) {
 
 func (c *Coordinator) sendPart(s Step) {
 	p := &c.parts[s.part]
-	key, about := c.request.Clauses[p.clauses[0]].Key, Part{Attempt: c.decision.Attempt, Place: p.Place, Insists: c.cannotMark, Age: c.now + s.After}
+	key, about := c.request.Clauses[p.clauses[0]].Key, Part{Attempt: c.decision.Attempt, PartID: p.PartID, Insists: c.cannotMark, Age: c.now + s.After}
 	if s.command == PrepareCommand {
 		about.Insists = !c.OnlyReads()
 	}
@@ -281,7 +281,7 @@ func (c *Coordinator) sendPart(s Step) {
 func (c *Coordinator) neighbours(p *part) (numbers []uint64) {
 	own := slot.Ensemble(p.Slot, c.request.Ensembles)
 	for _, other := range c.decision.Places {
-		if other != p.Place && slot.Ensemble(other.Slot, c.request.Ensembles) == own {
+		if other != p.PartID && slot.Ensemble(other.Slot, c.request.Ensembles) == own {
 			numbers = append(numbers, other.Number)
 		}
 	}
@@ -509,7 +509,7 @@ func (c *Coordinator) decide(result Result) {
 	c.result, d.Result, d.Places = result, result, nil
 	d.Result.Found, d.Closes, d.By = nil, false, d.Until
 	for i := 0; i < len(c.parts) && result.Applied(); i++ {
-		d.Places, d.Closes = append(d.Places, c.parts[i].Place), d.Closes || c.parts[i].vote.Closes
+		d.Places, d.Closes = append(d.Places, c.parts[i].PartID), d.Closes || c.parts[i].vote.Closes
 		if lasts := c.parts[i].vote.Lasts; lasts > 0 {
 			// The ticket came before the vote. The margin is for the two clocks' rates.
 			d.By = min(d.By, c.openedAt+lasts-lasts/100)

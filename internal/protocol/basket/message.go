@@ -59,22 +59,22 @@ func readID(r *codec.Reader) (id [16]byte) {
 	return id
 }
 
-// Place tells the parts of an attempt apart. Each prepare has a new Number, also if it is for the same slot.
-type Place struct {
+// PartID tells the parts of an attempt apart. Each prepare has a new Number, also if it is for the same slot.
+type PartID struct {
 	Slot   int
 	Number uint64
 }
 
-func (p Place) append(b []byte) []byte {
+func (p PartID) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(b, p.Slot), p.Number)
 }
 
-func readPlace(r *codec.Reader) Place { return Place{r.UintUpTo(slot.Count - 1), r.Uint()} }
+func readPlace(r *codec.Reader) PartID { return PartID{r.UintUpTo(slot.Count - 1), r.Uint()} }
 
 // Part is what an attempt does in one slot.
 type Part struct {
 	Attempt
-	Place
+	PartID
 	// Room is its share of the request's.
 	Room int
 	// Insists is set in a look that has too often found its keys changed. In a prepare, it asks for the Size of the marks.
@@ -95,7 +95,7 @@ func (p Part) Name() []byte {
 
 // Append encodes p.
 func (p Part) Append(b []byte) []byte {
-	b = appendNumbers(codec.AppendBool(codec.AppendUint(p.Place.append(p.Attempt.append(b)), p.Room), p.Insists), p.With)
+	b = appendNumbers(codec.AppendBool(codec.AppendUint(p.PartID.append(p.Attempt.append(b)), p.Room), p.Insists), p.With)
 	return codec.AppendInt(codec.AppendInt(b, p.Age), p.Turn)
 }
 
@@ -125,7 +125,7 @@ func readNumbers(r *codec.Reader) []uint64 {
 // Commit is an attempt with the parts that it consists of. Any other part of it is to be released.
 type Commit struct {
 	Attempt
-	Places []Place
+	Places []PartID
 }
 
 // Numbers returns those of its places.
@@ -148,7 +148,7 @@ func (c Commit) Append(b []byte) []byte {
 
 // ReadCommit decodes what Commit.Append wrote.
 func ReadCommit(r *codec.Reader) Commit {
-	c := Commit{readAttempt(r), make([]Place, r.UintUpTo(MaxSlots))}
+	c := Commit{readAttempt(r), make([]PartID, r.UintUpTo(MaxSlots))}
 	for i := range c.Places {
 		c.Places[i] = readPlace(r)
 	}

@@ -92,7 +92,7 @@ func (c *Coordinator) reservedToPlace(fate Fate, vote Vote) {
 func (c *Coordinator) placeAll() {
 	c.decision.Places = nil
 	for i := range c.parts {
-		c.decision.Places = append(c.decision.Places, c.parts[i].Place)
+		c.decision.Places = append(c.decision.Places, c.parts[i].PartID)
 	}
 	last := -1
 	for i := range c.parts {
@@ -105,7 +105,7 @@ func (c *Coordinator) placeAll() {
 }
 
 func (c *Coordinator) sendPlace(p *part) {
-	about := Part{Attempt: c.decision.Attempt, Place: p.Place, With: c.neighbours(p)}
+	about := Part{Attempt: c.decision.Attempt, PartID: p.PartID, With: c.neighbours(p)}
 	args := [][]byte{[]byte(PlaceCommand), c.request.Clauses[p.clauses[0]].Key, about.Append(nil)}
 	c.steps = append(c.steps, Step{command: PlaceCommand, Slot: p.Slot, Args: args, Writes: true, Bytes: p.bytes})
 }

@@ -39,7 +39,7 @@ func (c *Coordinator) refuse(refusal Result, prepared bool) {
 }
 
 func (c *Coordinator) sendReservation(s Step, clause ...[]byte) {
-	about := Part{Attempt: c.decision.Attempt, Place: Place{c.decision.Home, Reservation}, Age: c.now + s.After}
+	about := Part{Attempt: c.decision.Attempt, PartID: PartID{c.decision.Home, Reservation}, Age: c.now + s.After}
 	s.Slot, s.Writes, s.Args = about.Slot, true, append([][]byte{[]byte(s.command), c.request.Key, about.Append(nil)}, clause...)
 	c.steps = append(c.steps, s)
 }

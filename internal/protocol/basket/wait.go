@@ -166,11 +166,11 @@ func (c *Coordinator) insists() bool { return c.awaitedSlots > 2 }
 func (c *Coordinator) sendErrand(i int, errand Errand) {
 	p := &c.parts[i]
 	// A part that was never prepared has the reservation's number, whose mark is no sign of progress.
-	c.sendErrandTo(p.Place, c.request.Clauses[p.clauses[0]].Key, Step{errand: errand, awaits: !p.marked && p.Number != Reservation})
+	c.sendErrandTo(p.PartID, c.request.Clauses[p.clauses[0]].Key, Step{errand: errand, awaits: !p.marked && p.Number != Reservation})
 }
 
-func (c *Coordinator) sendErrandTo(at Place, key []byte, s Step) {
-	about := Part{Attempt: c.decision.Attempt, Place: at, With: []uint64{uint64(s.errand), c.rank}}
+func (c *Coordinator) sendErrandTo(at PartID, key []byte, s Step) {
+	about := Part{Attempt: c.decision.Attempt, PartID: at, With: []uint64{uint64(s.errand), c.rank}}
 	s.Slot, s.Tidies, s.Args = at.Slot, true, [][]byte{[]byte(CheckCommand), key, about.Append(nil), []byte(verbs[Exists].name), key}
 	c.steps = append(c.steps, s)
 }
@@ -202,7 +202,7 @@ func (c *Coordinator) Renew() []Step {
 		c.sendErrand(i, Renew)
 	}
 	if c.refusing.reserved && !c.refusing.pending {
-		c.sendErrandTo(Place{c.decision.Home, Reservation}, c.request.Key, Step{errand: Renew})
+		c.sendErrandTo(PartID{c.decision.Home, Reservation}, c.request.Key, Step{errand: Renew})
 	}
 	c.sendHome(Step{command: OpenCommand, Tidies: true, errand: Renew}, &Decision{Commit: Commit{Attempt: c.decision.Attempt}})
 	c.renewals, c.moves = len(c.steps), false

@@ -23,13 +23,13 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/gossip"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 )
@@ -118,7 +118,7 @@ type Core struct {
 	cfg    Config
 	env    ensemble.Env
 	gossip *gossip.Gossip
-	hasher kv.Hasher
+	hasher table.Hasher
 
 	peers  []atomic.Pointer[hosted] // indexed by id+1
 	hosted []*hosted
@@ -167,7 +167,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.Cuts = newCuts(c)
 	c.Syncs.core, c.reporter.core, c.witness.core, c.clocks.core = c, c, c, c
 	c.Odometer = odometer{core: c, Odometer: elapsed.Resume(image.mileage, started.Awake-started.Since(image.waypoint))}
-	c.hasher = kv.NewHasher(state.Cluster.Secret)
+	c.hasher = table.NewHasher(state.Cluster.Secret)
 	c.whole.Commons = &ensemble.Commons{
 		Repairs: ensemble.Throttle{PerSecond: repairBytesPerSecond},
 		Chores:  ensemble.Throttle{PerSecond: choresPerSecond},
@@ -279,7 +279,7 @@ func (c *Core) host(id quorum.EnsembleID, d ensemble.Durable, proven bool) *host
 }
 
 func (c *Core) hostEmpty(id quorum.EnsembleID) *hosted {
-	return c.host(id, ensemble.Durable{Keys: kv.NewTable(c.hasher)}, false)
+	return c.host(id, ensemble.Durable{Keys: table.NewTable(c.hasher)}, false)
 }
 
 // learn passes a record to its peer, which it creates if the view names this node.

@@ -8,8 +8,8 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/cut"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // The reasons for which a node takes no part in a cut. Each may pass.
@@ -37,7 +37,7 @@ const (
 )
 
 // Pinned has the keys, at the instant of a cut, of the ensembles that one node led.
-type Pinned map[quorum.EnsembleID]kv.Snapshot
+type Pinned map[quorum.EnsembleID]table.Snapshot
 
 // Cuts is a node's part in cuts, one at a time: see package cut. Calls must not overlap with those of its Core.
 type Cuts struct {

@@ -5,9 +5,9 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Disk collects the open batch. It copies the record, and does no I/O.
@@ -133,7 +133,7 @@ func (r *recorder) mark(id quorum.EnsembleID, d *ensemble.Durable) int {
 	return r.save(partitionOf(id), appendProgress(d.Mark.Epoch.Append(r.start(markTag)), d))
 }
 
-func (r *recorder) write(id quorum.EnsembleID, w *kv.Write, after *ensemble.Durable) int {
+func (r *recorder) write(id quorum.EnsembleID, w *table.Write, after *ensemble.Durable) int {
 	return r.save(partitionOf(id), append(appendProgress(r.start(writeTag), after), w.Records()...))
 }
 
@@ -142,11 +142,11 @@ func appendProgress(b []byte, d *ensemble.Durable) []byte {
 	return d.Clock.Append(codec.AppendFixed(codec.AppendUint(b, d.Mark.Seq), d.Keys.Digest()))
 }
 
-func (r *recorder) key(id quorum.EnsembleID, e kv.Entry) int {
+func (r *recorder) key(id quorum.EnsembleID, e table.Entry) int {
 	return r.save(partitionOf(id), e.AppendRecord(r.start(keyTag)))
 }
 
-func (r *recorder) entry(id quorum.EnsembleID, tag byte, e kv.Entry) int {
+func (r *recorder) entry(id quorum.EnsembleID, tag byte, e table.Entry) int {
 	return r.save(partitionOf(id), e.Append(r.start(tag)))
 }
 

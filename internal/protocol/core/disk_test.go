@@ -12,11 +12,11 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
 	"github.com/brightgate/tutti/internal/protocol/snapshot"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
@@ -118,8 +118,8 @@ func TestOneRoundOfTheSnapshotIsAllThatAStartNeeds(t *testing.T) {
 	disk := seeded(t)
 	c := startOn(t, disk)
 	p := c.Peer(quorum.Root)
-	entry := func(i int, version kv.Seq) kv.Entry {
-		return kv.Entry{Key: fmt.Append(nil, "seat", i), Value: make([]byte, i%50), Version: version}
+	entry := func(i int, version table.Seq) table.Entry {
+		return table.Entry{Key: fmt.Append(nil, "seat", i), Value: make([]byte, i%50), Version: version}
 	}
 	for i := range 1000 {
 		p.Keys.Apply(entry(i, 1))
@@ -128,7 +128,7 @@ func TestOneRoundOfTheSnapshotIsAllThatAStartNeeds(t *testing.T) {
 	p.Mark = ensemble.Mark{Epoch: p.Promised, Seq: 1}
 	p.Draft = p.Keys.Fork()
 	for i := 700; i < 1200; i++ {
-		p.Draft.Apply(entry(i, kv.Seq(i%3)))
+		p.Draft.Apply(entry(i, table.Seq(i%3)))
 	}
 	c.MarkLost(9, func() {})
 
@@ -153,11 +153,11 @@ func TestOneRoundOfTheSnapshotIsAllThatAStartNeeds(t *testing.T) {
 }
 
 func TestAKeyThatGoesMissingOrComesBackIsNoticed(t *testing.T) {
-	for name, e := range map[string]kv.Entry{"missing": {Key: []byte("sold")}, "back": {Key: []byte("deleted"), Version: 1}} {
+	for name, e := range map[string]table.Entry{"missing": {Key: []byte("sold")}, "back": {Key: []byte("deleted"), Version: 1}} {
 		disk := seeded(t)
 		c := startOn(t, disk)
 		p := c.Peer(quorum.Root)
-		p.Keys.Apply(kv.Entry{Key: []byte("sold"), Version: 1})
+		p.Keys.Apply(table.Entry{Key: []byte("sold"), Version: 1})
 		p.Promised.Number = 1
 		p.Mark = ensemble.Mark{Epoch: p.Promised, Seq: 1}
 		c.Syncs.Snapshot(disk, 0, 1<<20)

@@ -12,9 +12,9 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // ErrLayout means that the disk was written by a release with another layout.
@@ -42,9 +42,9 @@ type Image struct {
 type peerImage struct {
 	ensemble.Durable
 	id     quorum.EnsembleID
-	digest kv.Digest
+	digest table.Digest
 	// Until the image is finished, Keys has the keys' records, and there is no Draft.
-	originals map[string]kv.Entry
+	originals map[string]table.Entry
 }
 
 // Empty reports whether nothing has been loaded.
@@ -116,7 +116,7 @@ func (im *Image) loadOwn(tag byte, r *codec.Reader) {
 
 func (im *Image) peer(partition int) *peerImage {
 	if im.partitions[partition] == nil {
-		im.partitions[partition] = &peerImage{id: ensembleOf(partition), Durable: ensemble.Durable{Keys: kv.NewTable(kv.NewHasher(im.secret))}}
+		im.partitions[partition] = &peerImage{id: ensembleOf(partition), Durable: ensemble.Durable{Keys: table.NewTable(table.NewHasher(im.secret))}}
 	}
 	return im.partitions[partition]
 }
@@ -138,9 +138,9 @@ func (p *peerImage) load(tag byte, r *codec.Reader) {
 	case keyTag:
 		p.loadKeys(r)
 	case newKeyTag, originalTag:
-		p.loadEntry(tag, kv.ReadEntry(r), r)
+		p.loadEntry(tag, table.ReadEntry(r), r)
 	case noKeysTag:
-		p.Keys = kv.NewTable(p.Keys.Hasher())
+		p.Keys = table.NewTable(p.Keys.Hasher())
 	case noOriginalTag:
 		delete(p.originals, string(r.Rest()))
 	case noOriginalsTag:
@@ -156,17 +156,17 @@ func (p *peerImage) load(tag byte, r *codec.Reader) {
 }
 
 func (p *peerImage) loadProgress(r *codec.Reader) {
-	p.Mark.Seq, p.digest, p.Clock = kv.Seq(r.Uint()), kv.Digest(r.Fixed()), elapsed.ReadClock(r)
+	p.Mark.Seq, p.digest, p.Clock = table.Seq(r.Uint()), table.Digest(r.Fixed()), elapsed.ReadClock(r)
 }
 
 func (p *peerImage) loadKeys(r *codec.Reader) {
-	var w kv.Write
+	var w table.Write
 	w.ReadRecords(r, r.Rest())
 	p.Keys.ApplyWrite(&w)
 }
 
 // loadEntry takes in an entry that has just been read from r.
-func (p *peerImage) loadEntry(tag byte, e kv.Entry, r *codec.Reader) {
+func (p *peerImage) loadEntry(tag byte, e table.Entry, r *codec.Reader) {
 	if r.Require(e.Fits()); r.Err() != nil {
 		return
 	}
@@ -176,12 +176,12 @@ func (p *peerImage) loadEntry(tag byte, e kv.Entry, r *codec.Reader) {
 	if tag == keyTag {
 		return
 	}
-	original := kv.Entry{}
+	original := table.Entry{}
 	if tag == originalTag {
-		original = kv.Entry{Value: bytes.Clone(e.Value), Version: e.Version, Expiry: e.Expiry, Kind: e.Kind}
+		original = table.Entry{Value: bytes.Clone(e.Value), Version: e.Version, Expiry: e.Expiry, Kind: e.Kind}
 	}
 	if p.originals == nil {
-		p.originals = map[string]kv.Entry{}
+		p.originals = map[string]table.Entry{}
 	}
 	p.originals[string(e.Key)] = original
 }

@@ -8,10 +8,10 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/health"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // ledger is all that a node's lanes share with each other, and with the goroutine that syncs. Any goroutine may
@@ -114,7 +114,7 @@ func (g *ledger) close(s *step) {
 func (g *ledger) publish() {
 	headroom := g.needs.headroom(g.memory, g.disk.capacity)
 	// A leader promises a quarter of the headroom. Half of it must cover a step of each lane, and so must the credit.
-	mostPerStep, credit := int64(workPerStep+kv.MaxWriteBytes), g.disk.credit.Bytes-int64(g.backlog.unsynced)
+	mostPerStep, credit := int64(workPerStep+table.MaxWriteBytes), g.disk.credit.Bytes-int64(g.backlog.unsynced)
 	if nearlyFull := min(headroom/2, credit) < mostPerStep*int64(len(g.core.lanes)); nearlyFull != g.nearlyFull.Load() {
 		g.nearlyFull.Store(nearlyFull)
 	}

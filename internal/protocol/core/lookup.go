@@ -5,18 +5,19 @@ import (
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // LookUp answers those of some lookups that it can, in order. They are of one client, and had reached this node by
 // the given time. Each step is taken for all of them before the next, so that their waits for memory overlap.
 // Like Core.Read, it may be called on any goroutine.
-func LookUp(c *Core, lookups []kv.Lookup, pass kv.Pass, arrived mono.Time) {
+func LookUp(c *Core, lookups []table.Lookup, pass kv.Pass, arrived mono.Time) {
 	var room [32]*hosted
 	peers := room[:0]
 	for i := range lookups {
 		peers = append(peers, c.peer(lookups[i].Ensemble))
 	}
-	hasher := kv.NewHasher(c.Meta().Cluster.Secret)
+	hasher := table.NewHasher(c.Meta().Cluster.Secret)
 	for i, h := range peers {
 		if h != nil {
 			h.finder().Load()
@@ -48,7 +49,7 @@ func LookUp(c *Core, lookups []kv.Lookup, pass kv.Pass, arrived mono.Time) {
 	}
 }
 
-func approach(peers []*hosted, lookups []kv.Lookup, again bool) (further bool) {
+func approach(peers []*hosted, lookups []table.Lookup, again bool) (further bool) {
 	for i, h := range peers {
 		// Joined to the next condition, this would not keep the compiler from checking for nil by reading *h, which waits for memory.
 		if h == nil {

@@ -9,9 +9,9 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/health"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A node is set aside when most of its neighbours find it slow (protocol/health), or when one of them
@@ -223,7 +223,7 @@ func (m *monitor) largestStuckWrite() (largest int) {
 func (m *monitor) stalls() []byte {
 	env := &m.core.env
 	// A write may be stuck behind all the others, so to be fair a probe must be as large as they are.
-	bytes := min(max(m.largestStuckWrite(), env.WaitingBytes), kv.MaxWriteBytes)
+	bytes := min(max(m.largestStuckWrite(), env.WaitingBytes), table.MaxWriteBytes)
 	if len(m.stuck) == 0 {
 		return nil
 	}
@@ -252,7 +252,7 @@ func readStall(r *codec.Reader) ensemble.Stall {
 // onStalls has this node's peers challenge a neighbour's stuck leaders.
 func (m *monitor) onStalls(from quorum.NodeID, r *codec.Reader) {
 	c := m.core
-	bytes := r.UintUpTo(kv.MaxWriteBytes)
+	bytes := r.UintUpTo(table.MaxWriteBytes)
 	for range r.UintUpTo(stallsPerBeat) {
 		stall := readStall(r)
 		h := c.peer(stall.Ensemble)

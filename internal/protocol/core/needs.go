@@ -3,8 +3,8 @@ package core
 import (
 	"math"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 type capacity struct{ full, cramped int64 }
@@ -47,13 +47,13 @@ type needs struct {
 // recordOverhead is the most that a key takes on disk beyond its name and value.
 const recordOverhead = 32
 
-func needsOf(keys *kv.Table) (n needs) {
+func needsOf(keys *table.Table) (n needs) {
 	n.measure(keys)
 	return n
 }
 
 // measure is needsOf in place. It follows every write, and copying its result would wait for all that write's stores.
-func (n *needs) measure(keys *kv.Table) {
+func (n *needs) measure(keys *table.Table) {
 	memory, disk := int64(keys.Footprint()), int64(keys.Bytes()+keys.Len()*recordOverhead)
 	reserved, records := int64(keys.Reserved()), keys.Records()
 	// A table keeps spare room in proportion to what it holds.

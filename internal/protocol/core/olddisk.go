@@ -7,10 +7,10 @@ import (
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/snapshot"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Layouts 4 to 6 are an ordered map. The node's own entries have today's tags as the first bytes of their
@@ -62,11 +62,11 @@ func (old *OldImage) loadPeer(k, r *codec.Reader) {
 	}
 	switch p, tag := old.image.peer(partition), k.Byte(); tag {
 	case keyTag, originalTag:
-		e := kv.Entry{Key: k.Rest(), Version: kv.Seq(r.Uint()), Expiry: kv.Timer(r.Int()), Value: r.Rest()}
+		e := table.Entry{Key: k.Rest(), Version: table.Seq(r.Uint()), Expiry: table.Timer(r.Int()), Value: r.Rest()}
 		r.Require(tag == originalTag || !e.Deletes())
 		p.loadEntry(tag, e, r)
 	case markTag:
-		p.Mark, p.digest = ensemble.ReadMark(r), kv.Digest(r.Fixed())
+		p.Mark, p.digest = ensemble.ReadMark(r), table.Digest(r.Fixed())
 		if r.More() {
 			p.Clock = elapsed.ReadClock(r)
 		}

@@ -5,6 +5,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // peerEffects is a Lane as its peers see it: ensemble.Effects.
@@ -56,11 +57,11 @@ func (e *peerEffects) SaveMark(id quorum.EnsembleID) {
 	}
 }
 
-func (e *peerEffects) SaveKey(id quorum.EnsembleID, change kv.Entry) {
+func (e *peerEffects) SaveKey(id quorum.EnsembleID, change table.Entry) {
 	e.open.saved += e.records.key(id, change)
 }
 
-func (e *peerEffects) SaveWrite(id quorum.EnsembleID, w *kv.Write, after *ensemble.Durable) {
+func (e *peerEffects) SaveWrite(id quorum.EnsembleID, w *table.Write, after *ensemble.Durable) {
 	e.open.saved += e.records.write(id, w, after)
 }
 
@@ -68,7 +69,7 @@ func (e *peerEffects) DropKeys(id quorum.EnsembleID) {
 	e.open.saved += e.records.absence(id, noKeysTag, nil)
 }
 
-func (e *peerEffects) SaveOriginal(id quorum.EnsembleID, marked kv.Entry) {
+func (e *peerEffects) SaveOriginal(id quorum.EnsembleID, marked table.Entry) {
 	e.open.saved += e.records.entry(id, originalTag, marked)
 }
 

@@ -3,12 +3,12 @@ package core
 import (
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Prefetch starts loading what the hinted requests will use. Like Read, it may be called on any
 // goroutine. Hints of one request must be adjacent.
-func (c *Core) Prefetch(hints []kv.Hint) {
+func (c *Core) Prefetch(hints []table.Hint) {
 	if len(hints) < 2 {
 		return // There is nothing to overlap with.
 	}
@@ -16,12 +16,12 @@ func (c *Core) Prefetch(hints []kv.Hint) {
 		if h := c.peer(same[0].Ensemble); h != nil {
 			h.prefetch(useOf(&same[0]))
 			if !same[0].Write {
-				h.Keys.Prefetch(kv.ToPeer, &same[0])
+				h.Keys.Prefetch(table.ToPeer, &same[0])
 			}
 		}
 	}
-	for step, more := kv.FromPeer, true; more; step++ {
-		more = step < kv.Onward
+	for step, more := table.FromPeer, true; more; step++ {
+		more = step < table.Onward
 		for same := range byEnsemble(hints) {
 			// A peer that is in use is not worth waiting for.
 			if h := c.peer(same[0].Ensemble); h != nil && h.mu.TryLock() {
@@ -35,7 +35,7 @@ func (c *Core) Prefetch(hints []kv.Hint) {
 	}
 }
 
-func useOf(hint *kv.Hint) ensemble.Use {
+func useOf(hint *table.Hint) ensemble.Use {
 	if hint.Write {
 		return ensemble.ForWrite
 	}
@@ -65,17 +65,17 @@ func (h *hosted) prefetchMark() {
 }
 
 // stepGap is how many writes are applied between two steps towards another's keys, and writesAhead how far on the first step is.
-const stepGap, writesAhead = 2, stepGap * int(kv.Last+1)
+const stepGap, writesAhead = 2, stepGap * int(table.Last+1)
 
 // prefetch is Prefetch for the writes of other leaders. It is called before each is applied, and for some places
 // before the first, so that loading and applying overlap. It takes no peer's lock, since that would wait for
 // the loads under way: outside the lane's steps, only the keys of a peer that leads are used.
 func (p *Parcel) prefetch(next int) {
-	for step, i := kv.ToPeer, next+writesAhead; step <= kv.Last; step, i = step+1, i-stepGap {
+	for step, i := table.ToPeer, next+writesAhead; step <= table.Last; step, i = step+1, i-stepGap {
 		if i < 0 || i >= len(p.writes) {
 			continue
 		}
-		if h := p.peers[i]; step == kv.ToPeer {
+		if h := p.peers[i]; step == table.ToPeer {
 			h.prefetch(ensemble.ForWrite)
 		} else if h != nil && !h.Leads() {
 			p.writes[i].Write.Prefetch(step, &h.Keys)
@@ -88,7 +88,7 @@ func prefetchForAcks(peers []*hosted) {
 	for _, h := range peers {
 		h.prefetch(ensemble.ForAck)
 	}
-	for step := kv.FromPeer; step <= kv.Onward; step++ {
+	for step := table.FromPeer; step <= table.Onward; step++ {
 		for _, h := range peers {
 			h.Peer.Prefetch(step, ensemble.ForAck)
 		}
@@ -96,8 +96,8 @@ func prefetchForAcks(peers []*hosted) {
 }
 
 // byEnsemble yields each run of hints for one ensemble.
-func byEnsemble(hints []kv.Hint) func(func([]kv.Hint) bool) {
-	return func(yield func([]kv.Hint) bool) {
+func byEnsemble(hints []table.Hint) func(func([]table.Hint) bool) {
+	return func(yield func([]table.Hint) bool) {
 		for start, end := 0, 1; start < len(hints); end++ {
 			if end == len(hints) || hints[end].Ensemble != hints[start].Ensemble {
 				if !yield(hints[start:end]) {

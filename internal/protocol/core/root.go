@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // ErrNotRoot means that a command must be sent to the root's leader.
@@ -203,7 +204,7 @@ func (d decision) Run(tx *kv.Txn) {
 	}
 }
 
-func recordsSince(keys *kv.Table, from meta.Revision) (records []meta.Record) {
+func recordsSince(keys *table.Table, from meta.Revision) (records []meta.Record) {
 	for e := range keys.All() {
 		if meta.Revision(e.Version) > from {
 			r := codec.NewReader(e.Value)
@@ -217,7 +218,7 @@ func recordsSince(keys *kv.Table, from meta.Revision) (records []meta.Record) {
 
 // disputed returns the newer of each record on which the root's keys and this node's metadata
 // differ. The keys lack those of init, and those with which an era has begun.
-func disputed(keys *kv.Table, state *meta.State) []meta.Record {
+func disputed(keys *table.Table, state *meta.State) []meta.Record {
 	newest, records := state.Merge(meta.Delta{Records: recordsSince(keys, 0)})
 	for _, rec := range newest.Since(0).Records {
 		if e, ok := keys.Get(rec.Key()); !ok || meta.Revision(e.Version) < meta.RevisionOf(rec) {

@@ -27,7 +27,7 @@ func (s settler) chase(h *hosted) {
 
 // Doubts returns the ensembles that the node serves, and what they have of attempts whose homes have since given up their data.
 // It counts as a call of the Core.
-func Doubts(c *Core) (served []quorum.EnsembleID, doubts []participant.Doubt) {
+func Doubts(c *Core) (served []quorum.EnsembleID, doubts []participant.Orphan) {
 	c.begin()
 	defer c.end()
 	state := c.Meta()

@@ -4,10 +4,10 @@ import (
 	"math/bits"
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/snapshot"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Snapshot saves the next slice of the rolling snapshot, and returns where it stopped. That is after about the
@@ -91,32 +91,32 @@ func (all holdings) saveOwn(place int) int {
 // bucketAt returns a bucket that starts at a place, and holds about the given number of bytes or fewer. A key's
 // place is the top of its hash, so it stays the same however the table changes. The cursor outlasts a restart, so
 // another hash needs another layout.
-func bucketAt(place uint32, d *ensemble.Durable, bytes int) kv.Bucket {
+func bucketAt(place uint32, d *ensemble.Durable, bytes int) table.Bucket {
 	const placeBits = 32
 	size, keys := needsOf(&d.Keys).disk.held, d.Keys.Len()
 	if d.Draft != nil {
 		size, keys = size+needsOf(d.Draft).disk.held, keys+d.Draft.Len()
 	}
 	buckets := min(uint(size)/uint(bytes), uint(keys))
-	depth := max(min(bits.Len(buckets), int(kv.FinestDepth)), placeBits-bits.TrailingZeros32(place))
-	return kv.Bucket{Depth: kv.Depth(depth), Index: int(uint64(place) >> (placeBits - depth))}
+	depth := max(min(bits.Len(buckets), int(table.FinestDepth)), placeBits-bits.TrailingZeros32(place))
+	return table.Bucket{Depth: table.Depth(depth), Index: int(uint64(place) >> (placeBits - depth))}
 }
 
 // narrow halves a bucket for as long as it has several keys and is far too large. The store must have room for
 // a whole slice, so large values go one at a time.
-func narrow(bucket kv.Bucket, d *ensemble.Durable) kv.Bucket {
-	for bucket.Depth < kv.FinestDepth && (crowded(bucket, &d.Keys) || d.Draft != nil && crowded(bucket, d.Draft)) {
-		bucket = kv.Bucket{Depth: bucket.Depth + 1, Index: 2 * bucket.Index}
+func narrow(bucket table.Bucket, d *ensemble.Durable) table.Bucket {
+	for bucket.Depth < table.FinestDepth && (crowded(bucket, &d.Keys) || d.Draft != nil && crowded(bucket, d.Draft)) {
+		bucket = table.Bucket{Depth: bucket.Depth + 1, Index: 2 * bucket.Index}
 	}
 	return bucket
 }
 
-func crowded(bucket kv.Bucket, t *kv.Table) bool {
+func crowded(bucket table.Bucket, t *table.Table) bool {
 	keys, bytes := t.LargeIn(bucket)
 	return keys > 1 && bytes > 4*mostBucketBytes
 }
 
-func (all holdings) saveKeys(id quorum.EnsembleID, d *ensemble.Durable, bucket kv.Bucket) (bytes int) {
+func (all holdings) saveKeys(id quorum.EnsembleID, d *ensemble.Durable, bucket table.Bucket) (bytes int) {
 	if d.Draft == nil {
 		if record := bucket.AppendRecords(all.start(keyTag), &d.Keys); len(record) > 1 {
 			bytes = all.save(partitionOf(id), record)

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/snapshot"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func TestASliceOfTheSnapshotHasAtMostOneLargeValue(t *testing.T) {
@@ -18,7 +18,7 @@ func TestASliceOfTheSnapshotHasAtMostOneLargeValue(t *testing.T) {
 	const keys, valueBytes = 60, 100_000
 	var d ensemble.Durable
 	for i := range keys {
-		d.Keys.Apply(kv.Entry{Key: fmt.Append(nil, i), Value: make([]byte, valueBytes), Version: 1})
+		d.Keys.Apply(table.Entry{Key: fmt.Append(nil, i), Value: make([]byte, valueBytes), Version: 1})
 	}
 	all := holdings{recorder: new(recorder), state: state, withPeer: func(id quorum.EnsembleID, use func(*ensemble.Durable)) {
 		if id == 0 {

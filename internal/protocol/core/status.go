@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
@@ -40,7 +40,7 @@ type Status struct {
 type Election struct {
 	Ensemble quorum.EnsembleID
 	Epoch    quorum.Epoch
-	At       kv.Wall
+	At       table.Wall
 	// Handover is set if the last leader chose this one.
 	Handover bool
 }

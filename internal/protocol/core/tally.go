@@ -6,8 +6,8 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // tally counts the receipts for a lane's writes. Fetching a leader from memory takes far longer than counting, so
@@ -61,7 +61,7 @@ type ticket struct {
 
 	view         quorum.Version
 	epoch, round uint64
-	seq          kv.Seq
+	seq          table.Seq
 }
 
 // issue returns the ticket for a write that goes to so many peers, of which at least some are needed to commit it.

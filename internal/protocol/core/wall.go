@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
@@ -41,7 +41,7 @@ type wallNews struct {
 }
 
 // TimeOfDay returns the fleet's time, or zero if it is not known. Any goroutine may call it.
-func (c *Core) TimeOfDay() kv.Wall { return c.wall.At(c.cfg.Clock.Now()) }
+func (c *Core) TimeOfDay() table.Wall { return c.wall.At(c.cfg.Clock.Now()) }
 
 // Timekeepers returns the nodes by whose clocks this one goes, for checkers to look at.
 func (c *Core) Timekeepers() quorum.List { return c.wall.Members() }
@@ -56,7 +56,7 @@ func (c *Core) UnixSecond() (uint32, error) {
 }
 
 // roughTime is the time of day for display, where a guess is better than nothing.
-func (c *Core) roughTime() kv.Wall { return cmp.Or(c.TimeOfDay(), c.cfg.Clock.Read().System) }
+func (c *Core) roughTime() table.Wall { return cmp.Or(c.TimeOfDay(), c.cfg.Clock.Read().System) }
 
 // tickWall brings Env.Wall up to date, and reports whether the peers must tick because of it.
 func (k *clocks) tickWall() bool {

@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 )
 
@@ -37,7 +38,7 @@ type benchFleet struct {
 func (f *benchFleet) Now() mono.Time                    { return f.now }
 func (f *benchFleet) Awake() (mono.Time, time.Duration) { return f.now, time.Duration(f.now) }
 func (f *benchFleet) Read() wallclock.Reading {
-	return wallclock.Reading{Now: f.now, Steady: time.Duration(f.now), System: kv.Wall(f.now / 1000)}
+	return wallclock.Reading{Now: f.now, Steady: time.Duration(f.now), System: table.Wall(f.now / 1000)}
 }
 
 func (n *benchNode) Save(_ int, record []byte) { n.saved = append(n.saved, record...) }
@@ -143,7 +144,7 @@ func BenchmarkWrite(b *testing.B) {
 	f, random := newBenchFleet(b), rand.New(rand.NewPCG(3, 4))
 	holds, leaders := make([]holdPair, 4*perRound), f.nodes[0].Routes().Leaders
 	var waiting [benchNodes][4][]Submission
-	var hints []kv.Hint
+	var hints []table.Hint
 	finish := func(outcome kv.Outcome, _ quorum.NodeID) {
 		if outcome != kv.Done {
 			b.Fatal("a write has the outcome", outcome)

@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Budgets is what a node's leaders go by, besides its own room.Budget, when they admit saved replies and marks.
@@ -72,7 +73,7 @@ func (b budgeting) admit(tx *kv.Txn) kv.Outcome {
 	marked := saved
 	marked.Owners, marked.Lasts = nil, marksLast
 	for i := range changes {
-		if change := &changes[i]; change.Kind == kv.Saved {
+		if change := &changes[i]; change.Kind == table.Saved {
 			saved.Bytes += change.Charge()
 			saved.Lasts = max(saved.Lasts, time.Duration(tx.Left(change.Expiry))*time.Microsecond)
 		} else {
@@ -118,7 +119,7 @@ func (b budgeting) takeReplies(need room.Need) bool {
 }
 
 // briefReply is the Charge that a hold pays for if its value does not grow.
-const briefReply = (kv.ConfirmBytes + kv.ReplyBytes) * 3 / 2
+const briefReply = (table.ConfirmBytes + table.ReplyBytes) * 3 / 2
 
 // takeReserve finds room for the reply of a request that deletes a key or takes a timer away. If it ends a hold, the client's
 // share does not matter: room for the reply was counted with the hold, and to refuse it would lose the seat.
@@ -129,8 +130,8 @@ func (b budgeting) takeReserve(need room.Need, tx *kv.Txn) bool {
 	closes, endsHold, paid := elsewhere, elsewhere, int64(0)
 	for _, change := range tx.Changes() {
 		old, _ := p.Keys.Get(change.Key)
-		closes, endsHold = closes || kv.Closes(&old, &change), endsHold || kv.EndsHold(&old, &change)
-		paid += kv.Frees(&old, &change)
+		closes, endsHold = closes || table.Closes(&old, &change), endsHold || table.EndsHold(&old, &change)
+		paid += table.Frees(&old, &change)
 	}
 	shares := &env.Budgets.shares[room.Reserve]
 	if endsHold && (need.Bytes <= max(paid, briefReply) || !env.AnyFull || p.quorumBelow(room.Overfull)) {
@@ -140,11 +141,11 @@ func (b budgeting) takeReserve(need room.Need, tx *kv.Txn) bool {
 }
 
 // addsHolds reports whether a write would make a hold, and leave no fewer than there are. Only such writes can go on for ever.
-func addsHolds(keys *kv.Table, changes []kv.Entry) bool {
+func addsHolds(keys *table.Table, changes []table.Entry) bool {
 	added, ended := 0, 0
 	for _, change := range changes {
 		old, _ := keys.Get(change.Key)
-		switch old, change, counts := kv.Weighed(old, change); {
+		switch old, change, counts := table.Weighed(old, change); {
 		case !counts || old.IsHold() == change.IsHold():
 		case change.IsHold():
 			added++

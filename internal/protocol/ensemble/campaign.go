@@ -6,10 +6,10 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 type phase uint8
@@ -413,7 +413,7 @@ func (c *campaign) win(chosen Mark) {
 	p.follow(c.epoch)
 	p.campaign = nil
 	p.endRepair()
-	p.setMark(Mark{c.epoch, max(chosen.Seq, kv.FirstSeq(p.View.Generation))}, c.clockOf(chosen))
+	p.setMark(Mark{c.epoch, max(chosen.Seq, table.FirstSeq(p.View.Generation))}, c.clockOf(chosen))
 	p.erased.inherit(chosen, p.Mark)
 	p.lead = newLeadership(p, c)
 	p.lead.underNewView()

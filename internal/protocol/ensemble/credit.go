@@ -4,6 +4,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // From every state, some step that frees room or ends a repair must be possible. So a peer takes no step that
@@ -22,7 +23,7 @@ func (s *sparing) afford(bytes int, freeing bool) kv.Outcome {
 }
 
 // affordWrite is afford for a write. Its changes are looked at only if credit is short.
-func (s *sparing) affordWrite(bytes int, changes func() []kv.Entry) kv.Outcome {
+func (s *sparing) affordWrite(bytes int, changes func() []table.Entry) kv.Outcome {
 	const markBytes = 48
 	p := s.peer
 	if p.env.Afford(bytes+markBytes, false) == kv.Done {
@@ -35,11 +36,11 @@ func (s *sparing) affordWrite(bytes int, changes func() []kv.Entry) kv.Outcome {
 	return p.afford(bytes+markBytes, level == room.None)
 }
 
-func savedSize(changes []kv.Entry) int { return sizeOf(changes) + savedOverhead*len(changes) }
+func savedSize(changes []table.Entry) int { return sizeOf(changes) + savedOverhead*len(changes) }
 
 // affordsToDraft reports whether a repair may save some changes, and the originals of their keys. Credit allows for
 // the snapshot's copy of each byte. What the peer holds already needs no further copy, and so takes half.
-func (s *sparing) affordsToDraft(changes ...kv.Entry) bool {
+func (s *sparing) affordsToDraft(changes ...table.Entry) bool {
 	added, held := 0, 0
 	for _, change := range changes {
 		if marked, _ := s.peer.Keys.Get(change.Key); change.Deletes() || change.Equal(marked) {
@@ -53,9 +54,9 @@ func (s *sparing) affordsToDraft(changes ...kv.Entry) bool {
 }
 
 // admitSize returns why a leader's write is too large to start now, or Done.
-func (s *sparing) admitSize(changes []kv.Entry) kv.Outcome {
+func (s *sparing) admitSize(changes []table.Entry) kv.Outcome {
 	p, l, env := s.peer, s.peer.lead, s.peer.env
-	if refusal := p.affordWrite(savedSize(changes), func() []kv.Entry { return changes }); refusal != kv.Done {
+	if refusal := p.affordWrite(savedSize(changes), func() []table.Entry { return changes }); refusal != kv.Done {
 		return refusal
 	}
 	ahead, bytes := l.tail.ahead.bytes(), copiedSize(changes)
@@ -72,7 +73,7 @@ func (s *sparing) admitSize(changes []kv.Entry) kv.Outcome {
 }
 
 // copiedSize returns the most that a repair keeps beside the keys, for a write that its peer has missed.
-func copiedSize(changes []kv.Entry) (bytes int) {
+func copiedSize(changes []table.Entry) (bytes int) {
 	for i := range changes {
 		if !changes[i].Deletes() {
 			bytes += size(changes[i])
@@ -85,14 +86,14 @@ func copiedSize(changes []kv.Entry) (bytes int) {
 type headStart struct {
 	// earlier is for the writes up to split, and later for those from there up to last.
 	earlier, later int
-	split, last    kv.Seq
+	split, last    table.Seq
 }
 
 func (h *headStart) bytes() int { return h.earlier + h.later }
 
-func (h *headStart) add(seq kv.Seq, bytes int) { h.later, h.last = h.later+bytes, seq }
+func (h *headStart) add(seq table.Seq, bytes int) { h.later, h.last = h.later+bytes, seq }
 
-func (h *headStart) commit(seq kv.Seq) {
+func (h *headStart) commit(seq table.Seq) {
 	switch {
 	case seq >= h.last:
 		*h = headStart{}

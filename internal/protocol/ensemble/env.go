@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/protocol/succession"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 )
 
@@ -38,13 +39,13 @@ type Effects interface {
 	// SaveMark notes that a peer's Mark or Clock has changed.
 	SaveMark(id quorum.EnsembleID)
 	// SaveWrite is SaveKey for each change of a write, and SaveMark. The mark's epoch must not have changed.
-	SaveWrite(id quorum.EnsembleID, w *kv.Write, after *Durable)
-	SaveKey(id quorum.EnsembleID, change kv.Entry)
+	SaveWrite(id quorum.EnsembleID, w *table.Write, after *Durable)
+	SaveKey(id quorum.EnsembleID, change table.Entry)
 	DropKeys(id quorum.EnsembleID)
 	// SaveOriginal saves what a key is under the peer's mark, while SaveKey has saved something else for
 	// its Draft. An entry that deletes says that the key is absent. DropOriginal takes that back for one
 	// key, and DropOriginals for all.
-	SaveOriginal(id quorum.EnsembleID, marked kv.Entry)
+	SaveOriginal(id quorum.EnsembleID, marked table.Entry)
 	DropOriginal(id quorum.EnsembleID, key []byte)
 	DropOriginals(id quorum.EnsembleID)
 	// Afford returns Done if the disk's room.Credit covers so many more bytes. Otherwise it returns
@@ -89,7 +90,7 @@ type Instant struct {
 	Now     mono.Time
 	Mileage elapsed.Mileage
 	// Wall is zero if the node does not know the time of day.
-	Wall kv.Wall
+	Wall table.Wall
 }
 
 // Env is what the peers of one lane share. The node keeps it current.
@@ -109,7 +110,7 @@ type Host struct {
 	// KnowsTime is set if Wall is zero only for a moment, until the node's next tick.
 	KnowsTime bool
 	// RoughTime returns the time of day for display, where a guess is better than nothing. Any goroutine may call it.
-	RoughTime func() kv.Wall
+	RoughTime func() table.Wall
 	// Clock reads the time afresh.
 	Clock      func() mono.Time
 	Milestones Milestones

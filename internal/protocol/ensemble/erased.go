@@ -1,15 +1,17 @@
 package ensemble
 
-import "github.com/brightgate/tutti/internal/protocol/kv"
+import (
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
 
 // erased dates the deletes among the writes that a peer has applied without a gap, so that it can tell as the next leader
 // whether an absent key has come and gone. It names the state that it describes, and so needs no word of a repair or a restart.
 type erased struct {
 	upTo Mark
 	// since is the seq up to which any write may have deleted any key.
-	since kv.Seq
+	since table.Seq
 	// erasures is nil until it is needed.
-	erasures *kv.Erasures
+	erasures *table.Erasures
 }
 
 // reach forgets everything, unless the record ends at the given state.
@@ -36,9 +38,9 @@ func (e *erased) inherit(chosen, sealed Mark) {
 	e.upTo = sealed
 }
 
-func (e *erased) all() *kv.Erasures {
+func (e *erased) all() *table.Erasures {
 	if e.erasures == nil {
-		e.erasures = new(kv.Erasures)
+		e.erasures = new(table.Erasures)
 		for i := range e.erasures {
 			e.erasures[i] = e.since
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Keys end when a write advances the ensemble's horizon (kv.Horizon). A request that meets a key
@@ -38,11 +39,11 @@ type expiring struct {
 
 	// horizon is the one in the peer's keys, and committedHorizon the last that is committed.
 	// uncommittedHorizons lists all that come after the latter, oldest first.
-	horizon, committedHorizon *kv.Horizon
-	uncommittedHorizons       []*kv.Horizon
+	horizon, committedHorizon *table.Horizon
+	uncommittedHorizons       []*table.Horizon
 
 	// No key is swept before nextExpiry. It stays in the past until a pass over the table is complete.
-	nextExpiry kv.Times
+	nextExpiry table.Times
 	debt       int
 	// deletes lets scripts notice the keys that have been swept since they began.
 	deletes kv.Deletes
@@ -58,7 +59,7 @@ type sweeping struct {
 	// passingAdvanceAt is when a sweep in a watched ensemble last advanced the horizon without need.
 	passingAdvanceAt mono.Time
 	// lastSweeps holds the seqs of the latest sweeps, oldest first.
-	lastSweeps [sweepsInFlight]kv.Seq
+	lastSweeps [sweepsInFlight]table.Seq
 	standstill kv.Standstill
 }
 
@@ -71,17 +72,17 @@ func newExpiring(l *leadership) expiring {
 }
 
 // noteChange follows every change that the leader makes, other than a delete.
-func (x *expiring) noteChange(change *kv.Entry) {
+func (x *expiring) noteChange(change *table.Entry) {
 	if change.Expiry != 0 {
-		x.nextExpiry = kv.Earliest(x.nextExpiry, change.Expiry.Due())
+		x.nextExpiry = table.Earliest(x.nextExpiry, change.Expiry.Due())
 		x.debt = min(x.debt+workPerTimer, tickWork+debtLimit)
-	} else if kv.IsHorizon(change.Key) {
-		x.horizon = kv.ReadHorizon(*change)
+	} else if table.IsHorizon(change.Key) {
+		x.horizon = table.ReadHorizon(*change)
 		x.uncommittedHorizons = append(x.uncommittedHorizons, x.horizon)
 	}
 }
 
-func (x *expiring) noteCommit(committed kv.Seq) {
+func (x *expiring) noteCommit(committed table.Seq) {
 	done := 0
 	for done < len(x.uncommittedHorizons) && x.uncommittedHorizons[done].Seq <= committed {
 		x.committedHorizon = x.uncommittedHorizons[done]
@@ -105,7 +106,7 @@ func (x *expiring) sweepDelay() time.Duration {
 func (x *expiring) nextSweep() mono.Time {
 	l := x.lead
 	p, env := l.peer, l.peer.env
-	if l.handover.heir != 0 || x.nextExpiry == kv.NoExpiry || !p.serving(env.Now) {
+	if l.handover.heir != 0 || x.nextExpiry == table.NoExpiry || !p.serving(env.Now) {
 		return mono.Never
 	}
 	// A sweep is a delete like any other, and the last of the room is kept for elections.
@@ -164,12 +165,12 @@ func (x *expiring) sweep(allowed int) (work int) {
 		return 0
 	}
 	// Clients can tell that the keys in ending are deleted. Those in ended are absent already.
-	var ending, ended []kv.Entry
-	collect := func(e kv.Entry) {
+	var ending, ended []table.Entry
+	collect := func(e table.Entry) {
 		if x.committedHorizon.Ends(e) {
-			ended = append(ended, kv.Entry{Key: e.Key})
+			ended = append(ended, table.Entry{Key: e.Key})
 		} else {
-			ending = append(ending, kv.Entry{Key: e.Key})
+			ending = append(ending, table.Entry{Key: e.Key})
 		}
 		work++
 	}

@@ -4,10 +4,10 @@ import (
 	"cmp"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // handover is a leader's attempt to stop without failing a request: it holds new writes
@@ -24,7 +24,7 @@ type handover struct {
 // against the write, so when everybody is slow nobody is.
 type pace struct {
 	// lacks is a seq that was committed without this follower, at lacksSince; zero if there is none.
-	lacks      kv.Seq
+	lacks      table.Seq
 	lacksSince mono.Time
 }
 

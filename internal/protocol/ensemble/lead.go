@@ -3,10 +3,10 @@ package ensemble
 import (
 	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 )
 
@@ -17,7 +17,7 @@ type leadership struct {
 	peer  *Peer
 	epoch quorum.Epoch
 	// committed never falls, and is at most the seq of the peer's mark.
-	committed kv.Seq
+	committed table.Seq
 	// leasedUntil is a time until which the lease is known to hold under this view. A grant's
 	// end never falls, so only a change of view can make it wrong.
 	leasedUntil mono.Time
@@ -25,7 +25,7 @@ type leadership struct {
 	// this leader ran it or an earlier one.
 	lastArrival mono.Time
 	unversioned
-	marks  *marks
+	marks  *markedKeys
 	expiry expiring
 
 	undo undo
@@ -45,7 +45,7 @@ type leadership struct {
 	// advancedAt is when a write was last committed, or a follower's repair last got further.
 	advancedAt mono.Time
 	waiters    []waiter
-	answered   kv.Seq // no waiter is at or below this
+	answered   table.Seq // no waiter is at or below this
 	// feed is nil unless somebody has lately watched or awaited the ensemble's keys.
 	feed *watch.Feed
 	// followers has one for each member, this peer included, in order. They lie in nearFollowers if they
@@ -106,13 +106,13 @@ type sealing struct {
 	trialRound uint64
 
 	// While it is pulling, it has been sent all the writes after pulledSeq. Its last pull came at pulledAt.
-	pulledSeq   kv.Seq
+	pulledSeq   table.Seq
 	pulledAt    mono.Time
-	requestID   uint64 // of its last pull
-	sealedSeq   kv.Seq // of the last seal sent
-	served      uint64 // the serial of the last seal that answered a pull
-	servedBytes int    // of the reply in that seal
-	servedKeys  int    // likewise
+	requestID   uint64    // of its last pull
+	sealedSeq   table.Seq // of the last seal sent
+	served      uint64    // the serial of the last seal that answered a pull
+	servedBytes int       // of the reply in that seal
+	servedKeys  int       // likewise
 
 	// turnAt, unless zero, is when it is to be sealed after its return.
 	turnAt mono.Time
@@ -122,7 +122,7 @@ type sealing struct {
 
 type progress struct {
 	round uint64
-	seq   kv.Seq
+	seq   table.Seq
 }
 
 func (p *progress) advance(m *AckMessage) { p.round, p.seq = max(p.round, m.Round), max(p.seq, m.Seq) }
@@ -130,10 +130,10 @@ func (p *progress) advance(m *AckMessage) { p.round, p.seq = max(p.round, m.Roun
 // unversioned dates the changes that no stored version tells of.
 type unversioned struct {
 	// lastErasure is the highest of erasures, and usually spares fetching those.
-	lastErasure kv.Seq
-	erasures    *kv.Erasures
+	lastErasure table.Seq
+	erasures    *table.Erasures
 	// lastResize is for kv.Basis.
-	lastResize kv.Seq
+	lastResize table.Seq
 }
 
 func newLeadership(p *Peer, c *campaign) *leadership {
@@ -237,7 +237,7 @@ func (l *leadership) sealWith(f *follower, reply repair.Reply) {
 }
 
 // write replicates a write that reads may pass until the given time.
-func (l *leadership) write(changes []kv.Entry, passable mono.Time) {
+func (l *leadership) write(changes []table.Entry, passable mono.Time) {
 	p := l.peer
 	l.undo.record(&p.Keys, p.Mark.Seq+1, changes, passable)
 	l.replicate(changes)
@@ -245,7 +245,7 @@ func (l *leadership) write(changes []kv.Entry, passable mono.Time) {
 
 // replicate applies a write here, gives it the next seq and sends it out. The leader's own disk
 // works alongside its followers', and counts like any of them.
-func (l *leadership) replicate(changes []kv.Entry) {
+func (l *leadership) replicate(changes []table.Entry) {
 	p, env := l.peer, l.peer.env
 	m := &env.write
 	m.Ensemble, m.View, m.Epoch, m.Round = p.id, p.View.Version, l.epoch, l.round

@@ -3,7 +3,7 @@ package ensemble
 import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/prefetch"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Finder is a peer as a kv.Lookup sees it. Like Read, its methods may overlap with calls on other peers.
@@ -14,12 +14,12 @@ func (f Finder) Load() {
 	if p := f.Peer; p != nil { // or the compiler would read *p
 		prefetch.ToWrite(&p.env, &p.reads)
 		prefetch.Range(&p.Mark, &p.View)
-		p.Keys.Prefetch(kv.ToPeer, nil)
+		p.Keys.Prefetch(table.ToPeer, nil)
 	}
 }
 
 // Approach is kv.Table.Approach for all that Find will use.
-func (f Finder) Approach(lookup *kv.Lookup, again bool) (further bool) {
+func (f Finder) Approach(lookup *table.Lookup, again bool) (further bool) {
 	l := f.Peer.lead
 	if l == nil {
 		return false
@@ -30,13 +30,13 @@ func (f Finder) Approach(lookup *kv.Lookup, again bool) (further bool) {
 
 // Find is kv.Table.Find if the peer is serving, and otherwise does nothing. The lookup had reached this node by
 // the given time. That may be long ago, so it is left to kv.Lookup.Finish to check that the lease has not ended.
-func (f Finder) Find(lookup *kv.Lookup, arrived mono.Time) {
+func (f Finder) Find(lookup *table.Lookup, arrived mono.Time) {
 	p := f.Peer
 	if len(p.parked) > 0 || !p.serving(arrived) || p.lead.marks != nil && len(p.lead.marks.lines) > 0 {
 		return
 	}
 	l := p.lead
-	warrant := kv.Warrant{LeasedUntil: l.leasedUntil, Committed: l.committed, Horizon: l.expiry.horizon, Clock: p.Clock}
+	warrant := table.Warrant{LeasedUntil: l.leasedUntil, Committed: l.committed, Horizon: l.expiry.horizon, Clock: p.Clock}
 	if l.committed < l.lastErasure {
 		warrant.Erasures = l.erasures
 	}

@@ -3,6 +3,7 @@ package ensemble
 import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A node has a Margin between being full and being overfull, for the writes that were under way when it filled up. Two kinds of
@@ -32,7 +33,7 @@ func (s *sparing) admitGrowth(tx *kv.Txn) kv.Outcome {
 }
 
 // admitToMargin returns why a write may not start, if the keys may go so many bytes beyond the limit, or Done.
-func (s *sparing) admitToMargin(changes []kv.Entry, bytes int64) kv.Outcome {
+func (s *sparing) admitToMargin(changes []table.Entry, bytes int64) kv.Outcome {
 	p, env := s.peer, s.peer.env
 	left := min(env.Headroom+bytes, p.lead.quorumHeadroom()+env.Margin)
 	switch {
@@ -44,11 +45,11 @@ func (s *sparing) admitToMargin(changes []kv.Entry, bytes int64) kv.Outcome {
 	return kv.Done
 }
 
-func (s *sparing) growsOnlyByUnreservedConfirms(changes []kv.Entry) bool {
-	var others []kv.Entry
+func (s *sparing) growsOnlyByUnreservedConfirms(changes []table.Entry) bool {
+	var others []table.Entry
 	for _, change := range changes {
 		old, _ := s.peer.Keys.Get(change.Key)
-		if from, to, counts := kv.Weighed(old, change); !counts || !kv.ConfirmsUnreserved(&from, &to) {
+		if from, to, counts := table.Weighed(old, change); !counts || !table.ConfirmsUnreserved(&from, &to) {
 			others = append(others, change)
 		}
 	}

@@ -6,11 +6,12 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-// marks is a leader's part in requests across slots. It is nil unless the keys have lately had Marked entries, and
+// markedKeys is a leader's part in requests across slots. It is nil unless the keys have lately had Marked entries, and
 // holds nothing that the next leader cannot find out from those.
-type marks struct {
+type markedKeys struct {
 	lead  *leadership
 	queue kv.Queue
 	waitingRoom
@@ -20,10 +21,10 @@ type marks struct {
 	// The cursor is how far that has got.
 	searching bool
 	cursor    int
-	inherited kv.Seq
+	inherited table.Seq
 	reviewAt  mono.Time
 	// overdue is for TakeOverdue.
-	overdue []kv.Entry
+	overdue []table.Entry
 }
 
 const (
@@ -37,7 +38,7 @@ const (
 )
 
 // inheritMarks returns those of a new leader, or nil.
-func inheritMarks(l *leadership) *marks {
+func inheritMarks(l *leadership) *markedKeys {
 	if l.peer.Keys.Records().Marked == 0 {
 		return nil
 	}
@@ -46,18 +47,18 @@ func inheritMarks(l *leadership) *marks {
 	return m
 }
 
-func newMarks(l *leadership) *marks {
-	return &marks{lead: l, queue: kv.Queue{Bytes: &l.peer.env.Budgets.queued}}
+func newMarks(l *leadership) *markedKeys {
+	return &markedKeys{lead: l, queue: kv.Queue{Bytes: &l.peer.env.Budgets.queued}}
 }
 
-func (m *marks) queueOrNil() *kv.Queue {
+func (m *markedKeys) queueOrNil() *kv.Queue {
 	if m == nil {
 		return nil
 	}
 	return &m.queue
 }
 
-func (l *leadership) needMarks() *marks {
+func (l *leadership) needMarks() *markedKeys {
 	if l.marks == nil {
 		l.marks = newMarks(l)
 	}
@@ -65,7 +66,7 @@ func (l *leadership) needMarks() *marks {
 }
 
 // noteMarks follows a request's write, if the keys have Marked entries before it or after.
-func (l *leadership) noteMarks(changes []kv.Entry) {
+func (l *leadership) noteMarks(changes []table.Entry) {
 	m := l.needMarks()
 	for i := range changes {
 		m.queue.NoteChange(&changes[i], l.peer.Mark.Seq)
@@ -77,7 +78,7 @@ func (l *leadership) noteMarks(changes []kv.Entry) {
 	m.noteChanges(changes)
 }
 
-func (m *marks) listOf(e *kv.Entry) *unsettled {
+func (m *markedKeys) listOf(e *table.Entry) *unsettled {
 	if _, isPart := e.PartNote(); isPart {
 		return &m.parts
 	}
@@ -86,7 +87,7 @@ func (m *marks) listOf(e *kv.Entry) *unsettled {
 
 // hidesBy reports whether a part that was prepared by a seq is still there. Its request may have been answered,
 // so whoever looks at all the keys must wait for it. Later parts cannot have been, and are taken as not yet made.
-func (m *marks) hidesBy(seq kv.Seq) bool {
+func (m *markedKeys) hidesBy(seq table.Seq) bool {
 	if m == nil {
 		return false
 	}
@@ -94,7 +95,7 @@ func (m *marks) hidesBy(seq kv.Seq) bool {
 	return m.searching || m.parts.gone < len(m.parts.entries) && m.parts.entries[m.parts.gone].seq <= seq
 }
 
-func (m *marks) tick() mono.Time {
+func (m *markedKeys) tick() mono.Time {
 	if m == nil {
 		return mono.Never
 	}
@@ -124,9 +125,9 @@ func (m *marks) tick() mono.Time {
 	return m.reviewAt
 }
 
-func (m *marks) search() {
+func (m *markedKeys) search() {
 	found := map[*unsettled][]unsettledEntry{}
-	m.cursor = m.lead.peer.Keys.Scan(m.cursor, searchedPerTick, func(e kv.Entry) {
+	m.cursor = m.lead.peer.Keys.Scan(m.cursor, searchedPerTick, func(e table.Entry) {
 		if e.IsUnsettled() && e.Version <= m.inherited {
 			found[m.listOf(&e)] = append(found[m.listOf(&e)], unsettledEntry{name: e.Key, seq: e.Version})
 		}
@@ -138,7 +139,7 @@ func (m *marks) search() {
 }
 
 // TakeOverdue returns the committed parts and commits that their coordinators seem to have abandoned.
-func TakeOverdue(p *Peer) (entries []kv.Entry) {
+func TakeOverdue(p *Peer) (entries []table.Entry) {
 	if p.lead != nil && p.lead.marks != nil {
 		entries, p.lead.marks.overdue = p.lead.marks.overdue, nil
 	}
@@ -146,7 +147,7 @@ func TakeOverdue(p *Peer) (entries []kv.Entry) {
 }
 
 // Unsettled returns the parts and commits among a peer's keys. It reports false unless the peer leads, and has found them all.
-func Unsettled(p *Peer) (entries []kv.Entry, all bool) {
+func Unsettled(p *Peer) (entries []table.Entry, all bool) {
 	if p.lead == nil || p.lead.marks == nil {
 		return nil, p.lead != nil
 	}
@@ -170,13 +171,13 @@ type unsettled struct {
 type unsettledEntry struct {
 	name []byte
 	// seq made it. GoneBy, unless zero, is a seq by which it was no longer there.
-	seq, goneBy kv.Seq
+	seq, goneBy table.Seq
 	// due is when it is next overdue, or zero until it is known to be committed.
 	due             mono.Time
 	asked, renewals int
 }
 
-func (e *unsettledEntry) look(p *Peer) (stored kv.Entry, gone bool) {
+func (e *unsettledEntry) look(p *Peer) (stored table.Entry, gone bool) {
 	if e.goneBy == 0 {
 		if stored, _ = p.Keys.Get(e.name); stored.Version != e.seq {
 			e.goneBy = p.Mark.Seq
@@ -200,7 +201,7 @@ func (u *unsettled) prune(l *leadership) {
 func patienceWithMarks(env *Env) time.Duration { return max(leastPatience, env.Leases.Period()) }
 
 // stuck returns the entries that have been overdue, and are still there.
-func (u *unsettled) stuck(p *Peer) (entries []kv.Entry) {
+func (u *unsettled) stuck(p *Peer) (entries []table.Entry) {
 	for i := range u.entries {
 		if e := &u.entries[i]; e.asked > 0 {
 			if stored, gone := e.look(p); !gone {
@@ -212,7 +213,7 @@ func (u *unsettled) stuck(p *Peer) (entries []kv.Entry) {
 }
 
 // review goes through the whole list, and appends the entries that are overdue.
-func (u *unsettled) review(l *leadership, overdue []kv.Entry) []kv.Entry {
+func (u *unsettled) review(l *leadership, overdue []table.Entry) []table.Entry {
 	env, kept := l.peer.env, u.entries[:0]
 	for _, e := range u.entries {
 		switch stored, gone := e.look(l.peer); {

@@ -7,17 +7,17 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Mark says which state a peer holds: the epoch it was last sealed in, and its last seq.
 // Equal marks mean equal keys. The zero Mark means no state at all.
 type Mark struct {
 	Epoch quorum.Epoch
-	Seq   kv.Seq
+	Seq   table.Seq
 }
 
 // IsZero reports whether the peer has never been sealed, or has been retired since.
@@ -32,7 +32,7 @@ func (m Mark) Less(o Mark) bool {
 func (m Mark) Append(b []byte) []byte { return codec.AppendUint(m.Epoch.Append(b), m.Seq) }
 
 // ReadMark decodes what Mark.Append wrote.
-func ReadMark(r *codec.Reader) Mark { return Mark{quorum.ReadEpoch(r), kv.Seq(r.Uint())} }
+func ReadMark(r *codec.Reader) Mark { return Mark{quorum.ReadEpoch(r), table.Seq(r.Uint())} }
 
 // Kind is the type of a message.
 type Kind uint8
@@ -103,9 +103,9 @@ type Message struct {
 	// Round and Seq say how far the leader was when it spoke; an Ack echoes them. A
 	// candidate numbers its rounds of Confirm in the same way.
 	Round uint64
-	Seq   kv.Seq
+	Seq   table.Seq
 	// Changes is the write with that Seq.
-	Changes []kv.Entry
+	Changes []table.Entry
 	// Vouch is the boot of the receiver that becomes proven by accepting this seal, or whose
 	// promise is to be confirmed.
 	Vouch quorum.Boot
@@ -267,7 +267,7 @@ func (m *Message) Read(r *codec.Reader) {
 		m.Boot, m.Proven, m.Count = quorum.Boot(r.Fixed()), r.Bool(), r.Uint()
 	}
 	if f&fRound != 0 {
-		m.Round, m.Seq = r.Uint(), kv.Seq(r.Uint())
+		m.Round, m.Seq = r.Uint(), table.Seq(r.Uint())
 	}
 	if f&fChanges != 0 {
 		m.Changes = readEntries(r, m.Changes)
@@ -338,7 +338,7 @@ func (m *Message) String() string {
 // may take as long as handling a thousand writes.
 func (m *Message) IsRepairStep() bool { return len(m.Request.Questions) > 0 || m.Reply.Answered > 0 }
 
-func appendEntries(b []byte, entries []kv.Entry) []byte {
+func appendEntries(b []byte, entries []table.Entry) []byte {
 	// Growing step by step would copy a large write several times, under a lane's lock.
 	b = slices.Grow(b, sizeOf(entries))
 	b = codec.AppendUint(b, len(entries))
@@ -348,9 +348,9 @@ func appendEntries(b []byte, entries []kv.Entry) []byte {
 	return b
 }
 
-func readEntries(r *codec.Reader, into []kv.Entry) []kv.Entry {
+func readEntries(r *codec.Reader, into []table.Entry) []table.Entry {
 	for n := r.Count(4); n > 0 && r.Err() == nil; n-- {
-		into = append(into, kv.Entry{})
+		into = append(into, table.Entry{})
 		e := &into[len(into)-1]
 		e.Read(r)
 		r.Require(e.Fits())

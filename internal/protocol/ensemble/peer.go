@@ -18,9 +18,9 @@ import (
 	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Durable is what a peer keeps on disk. In memory it runs ahead of the disk; Effects.Answer
@@ -28,13 +28,13 @@ import (
 type Durable struct {
 	Promised quorum.Epoch
 	// Draft is what a repair has so far made of Keys, or nil. Only a peer with a mark has one.
-	Draft *kv.Table
+	Draft *table.Table
 	Mark  Mark
 	// Clock belongs to Mark: by it, no duration in Keys ends early. A Draft has none.
 	Clock elapsed.Clock
 	View  quorum.View
 	// Keys is the state that Mark names. Under a zero or hollow Mark it is at most an unfinished copy.
-	Keys kv.Table
+	Keys table.Table
 }
 
 // Peer is one node's part in one ensemble.
@@ -297,12 +297,12 @@ func (p *Peer) setMark(m Mark, clock elapsed.Clock) {
 }
 
 // times returns the clocks by which the peer's timers end.
-func (p *Peer) times(at Instant) kv.Times {
-	return kv.Times{Wall: at.Wall, Elapsed: p.Clock.At(at.Mileage)}
+func (p *Peer) times(at Instant) table.Times {
+	return table.Times{Wall: at.Wall, Elapsed: p.Clock.At(at.Mileage)}
 }
 
 // change applies a change to Keys that is no write.
-func (p *Peer) change(e kv.Entry) {
+func (p *Peer) change(e table.Entry) {
 	p.draftAlong(e)
 	p.Keys.Apply(e)
 	p.env.SaveKey(p.id, e)
@@ -314,7 +314,7 @@ func (p *Peer) clearKeys() {
 	}
 	p.dropDraft()
 	p.repair = nil
-	p.Keys = kv.NewTable(p.Keys.Hasher())
+	p.Keys = table.NewTable(p.Keys.Hasher())
 }
 
 // send sends a message with this peer's whole view.

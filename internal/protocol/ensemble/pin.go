@@ -2,8 +2,8 @@ package ensemble
 
 import (
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Stillness is what a cut asks of a node's leaders. The root is no part of a cut, and ignores it.
@@ -28,10 +28,10 @@ func (l *leadership) staysForCut() bool {
 
 // A Pin is a leader's keys during the window of a cut. They are the ensemble's only once it is Confirmed.
 type Pin struct {
-	Keys kv.Snapshot
+	Keys table.Snapshot
 
 	lead *leadership
-	seq  kv.Seq
+	seq  table.Seq
 }
 
 // NewPin pins the keys of a peer that leads. No write may have started since the window opened.

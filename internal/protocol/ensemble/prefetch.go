@@ -2,7 +2,7 @@ package ensemble
 
 import (
 	"github.com/brightgate/tutti/internal/base/prefetch"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Use is what a peer is about to be called for.
@@ -32,21 +32,21 @@ func (p *Peer) PrefetchSelf(use Use) {
 
 // Prefetch takes one further step towards what a call will use, apart from its keys. It changes nothing,
 // and may overlap with calls on other peers.
-func (p *Peer) Prefetch(step kv.Step, use Use) {
+func (p *Peer) Prefetch(step table.Step, use Use) {
 	switch l := p.lead; {
 	case l == nil:
-	case step == kv.FromPeer && use == ForRead:
+	case step == table.FromPeer && use == ForRead:
 		prefetch.Range(&l.peer, &l.expiry.committedHorizon)
-	case step == kv.FromPeer:
+	case step == table.FromPeer:
 		prefetch.ToWrite(&l.peer, &l.nearFollowers)
-	case step == kv.Onward && use == ForWrite:
+	case step == table.Onward && use == ForWrite:
 		prefetch.NextToWrite(l.waiters, 1)
 		prefetch.NextToWrite(l.undo.writes, 1)
 		prefetch.NextToWrite(l.undo.replaced, 4)
-	case step == kv.Onward && use == ForAck && len(l.waiters) > 0:
+	case step == table.Onward && use == ForAck && len(l.waiters) > 0:
 		// The write has yet to be committed, and this may do it.
 		prefetch.NextToWrite(l.waiters[:0], 1)
 		prefetch.NextToWrite(l.undo.writes[:0], 1)
-		prefetch.NextToWrite(l.undo.replaced[:0], min(len(l.undo.replaced), kv.HintsPerRequest))
+		prefetch.NextToWrite(l.undo.replaced[:0], min(len(l.undo.replaced), table.HintsPerRequest))
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A probe finds out whether a peer could commit a write, without its leading. It is a Write of
@@ -17,7 +17,7 @@ import (
 const MinProbeBytes = 16 << 10
 
 // padding fills probes. It is never written to.
-var padding [kv.MaxValueBytes]byte
+var padding [table.MaxValueBytes]byte
 
 // probe is one attempt to reach a quorum. The zero value is an attempt that has not begun.
 type probe struct {
@@ -72,7 +72,7 @@ func (e *Env) NoteCongestion() {
 func newProbe(round uint64, bytes int) *Message {
 	m := &Message{Kind: Write, Round: round}
 	for left := bytes; left > 0; left -= len(padding) {
-		m.Changes = append(m.Changes, kv.Entry{Key: padding[:1], Version: 1, Value: padding[:min(left, len(padding))]})
+		m.Changes = append(m.Changes, table.Entry{Key: padding[:1], Version: 1, Value: padding[:min(left, len(padding))]})
 	}
 	return m
 }

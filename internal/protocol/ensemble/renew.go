@@ -4,6 +4,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // The state that survives a loss may have writes that never committed, whose seqs the lost peers went on to give to
@@ -37,12 +38,12 @@ func (r *renewal) tick(l *leadership) mono.Time {
 	if allowed <= 0 || p.Mark.Seq-l.committed >= sweepsInFlight {
 		return env.Now
 	}
-	var changes []kv.Entry
+	var changes []table.Entry
 	cursor, complete, work, bytes := r.cursor, false, 0, 0
 	for ; !complete && bytes < renewalBytes && work < allowed; complete = cursor == 0 {
-		cursor = p.Keys.Scan(cursor, 1, func(e kv.Entry) {
+		cursor = p.Keys.Scan(cursor, 1, func(e table.Entry) {
 			work++
-			if e, changed := l.expiry.horizon.Renewed(e, kv.FirstSeq(p.View.Generation)); changed {
+			if e, changed := l.expiry.horizon.Renewed(e, table.FirstSeq(p.View.Generation)); changed {
 				changes, bytes = append(changes, e), bytes+size(e)
 			}
 		})

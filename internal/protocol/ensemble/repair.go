@@ -2,9 +2,9 @@ package ensemble
 
 import (
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Package repair works out what to copy. This file says from whom, how fast, and where the copy
@@ -40,7 +40,7 @@ type repairing struct {
 	serial  uint64
 	heardAt mono.Time
 	// seq is the last of the leader's writes in epoch that this peer has heard of.
-	seq kv.Seq
+	seq table.Seq
 	// misses counts the seals in epoch that told of writes which had not arrived.
 	misses int
 	// unfed counts those of them that brought a step, since a write last arrived.
@@ -72,12 +72,12 @@ func costOf(keys, bytes int) int { return max(bytes, keys*keyCost, stepCost) }
 func (c *copier) summary() repair.Summary { return repair.Summarize(&c.peer.Keys) }
 
 // answer takes repair.Source.Streamed.
-func (c *copier) answer(request *repair.Request, streamed kv.Seq) repair.Reply {
+func (c *copier) answer(request *repair.Request, streamed table.Seq) repair.Reply {
 	return repair.Source{Keys: &c.peer.Keys, Limits: c.peer.env.RepairLimits, Streamed: streamed}.Answer(request)
 }
 
 // repaired returns the table that a repair has made so far.
-func (c *copier) repaired() *kv.Table {
+func (c *copier) repaired() *table.Table {
 	p := c.peer
 	if p.Draft != nil {
 		return p.Draft
@@ -226,7 +226,7 @@ func (c *copier) draftWrite(m *WriteMessage) {
 
 // draft makes one change of a repair. On disk, every key on which Draft and Keys differ has its
 // original saved, and every saved original agrees with Keys.
-func (c *copier) draft(change kv.Entry) {
+func (c *copier) draft(change table.Entry) {
 	p := c.peer
 	if !p.Mark.NamesState() {
 		if p.change(change); p.Mark == hollow {
@@ -251,7 +251,7 @@ func (c *copier) draft(change kv.Entry) {
 }
 
 // draftAlong must come before any changes of Keys. It makes them in any Draft too, since the two share a key's record on disk.
-func (c *copier) draftAlong(changes ...kv.Entry) {
+func (c *copier) draftAlong(changes ...table.Entry) {
 	p := c.peer
 	if p.Draft == nil {
 		return

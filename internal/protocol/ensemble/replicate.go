@@ -4,10 +4,10 @@ import (
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Nearly all messages are writes and their acknowledgements, so those two have small types and entry
@@ -19,11 +19,11 @@ type WriteMessage struct {
 	View     quorum.Version
 	Epoch    quorum.Epoch
 	Round    uint64
-	Seq      kv.Seq
+	Seq      table.Seq
 	Elapsed  elapsed.Time
 	// Ticket is the name by which the nodes know the write. Peers only pass it on.
 	Ticket uint64
-	Write  kv.Write
+	Write  table.Write
 }
 
 // AckMessage says that its sender holds all that the leader had written up to Seq. It is bound to
@@ -34,7 +34,7 @@ type AckMessage struct {
 	View     quorum.Version
 	Epoch    quorum.Epoch
 	Round    uint64
-	Seq      kv.Seq
+	Seq      table.Seq
 	Boot     quorum.Boot
 	Count    uint64
 }
@@ -49,7 +49,7 @@ func (m *WriteMessage) Append(b []byte) []byte {
 // Read decodes into m what Append wrote. Its Write points into the input.
 func (m *WriteMessage) Read(r *codec.Reader) {
 	m.Ensemble, m.View, m.Epoch = meta.ReadEnsembleID(r), quorum.Version(r.Uint()), quorum.ReadEpoch(r)
-	m.Round, m.Seq, m.Ticket, m.Elapsed = r.Uint(), kv.Seq(r.Uint()), r.Uint(), elapsed.Time(r.Uint())
+	m.Round, m.Seq, m.Ticket, m.Elapsed = r.Uint(), table.Seq(r.Uint()), r.Uint(), elapsed.Time(r.Uint())
 	r.Require(m.Elapsed >= 0)
 	m.Write.Read(r)
 }
@@ -64,7 +64,7 @@ func (m *AckMessage) Append(b []byte) []byte {
 // Read decodes into m what Append wrote.
 func (m *AckMessage) Read(r *codec.Reader) {
 	m.Ensemble, m.View, m.Epoch = meta.ReadEnsembleID(r), quorum.Version(r.Uint()), quorum.ReadEpoch(r)
-	m.Round, m.Seq = r.Uint(), kv.Seq(r.Uint())
+	m.Round, m.Seq = r.Uint(), table.Seq(r.Uint())
 	m.Boot, m.Proven, m.Count = quorum.Boot(r.Fixed()), r.Bool(), r.Uint()
 }
 

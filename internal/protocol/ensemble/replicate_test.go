@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 var someAck = AckMessage{Ensemble: 7, Proven: true, View: 3, Epoch: quorum.Epoch{Number: 4, Node: 5, Boot: 6}, Round: 8, Seq: 900, Boot: 10, Count: 11}
@@ -17,8 +17,8 @@ func TestWritesAndAcksSurviveTheWireOnlyWhole(t *testing.T) {
 		Read(*codec.Reader)
 	}
 	write := WriteMessage{Ensemble: quorum.Root, View: 3, Epoch: someAck.Epoch, Round: 8, Seq: 900, Elapsed: 1 << 40}
-	set, remove := kv.Entry{Key: []byte("a"), Value: []byte("held"), Version: 900}, kv.Entry{Key: []byte("b")}
-	write.Write.Make(new(kv.Table), []kv.Entry{set, remove})
+	set, remove := table.Entry{Key: []byte("a"), Value: []byte("held"), Version: 900}, table.Entry{Key: []byte("b")}
+	write.Write.Make(new(table.Table), []table.Entry{set, remove})
 	for sent, got := range map[message]message{&write: new(WriteMessage), &someAck: new(AckMessage)} {
 		wire := sent.Append(nil)
 		for length := range wire {

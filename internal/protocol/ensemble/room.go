@@ -8,17 +8,18 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // hasRoomFor reports whether a quorum has room for a write.
-func (l *leadership) hasRoomFor(changes []kv.Entry) bool {
+func (l *leadership) hasRoomFor(changes []table.Entry) bool {
 	p := l.peer
 	return !p.env.AnyFull || p.quorumBelow(p.refusedAt(changes))
 }
 
 // findsRoomFor is hasRoomFor for a client's write. A full cluster still gives keys timers, since that
 // is a way to delete them, but it reserves nothing for their confirms.
-func (l *leadership) findsRoomFor(changes []kv.Entry) bool {
+func (l *leadership) findsRoomFor(changes []table.Entry) bool {
 	if l.hasRoomFor(changes) {
 		return true
 	}
@@ -31,7 +32,7 @@ func (l *leadership) findsRoomFor(changes []kv.Entry) bool {
 }
 
 // mostGrowth returns what a write would add to the room that the keys need, if they were all new.
-func mostGrowth(changes []kv.Entry) (bytes int64) {
+func mostGrowth(changes []table.Entry) (bytes int64) {
 	for i := range changes {
 		bytes += int64(countedSize(&changes[i]) + changes[i].HoldAllowance())
 	}
@@ -42,7 +43,7 @@ func mostGrowth(changes []kv.Entry) (bytes int64) {
 // heartbeat, and meanwhile a burst of holds could be promised far more room than there is. So a leader
 // also goes by its own node, and by what a quorum has probably got left, and leaves most of that room to other
 // leaders. Once its own node has been full for a lease, the others have had time to say that they are too.
-func (l *leadership) paceGrowth(changes []kv.Entry) kv.Outcome {
+func (l *leadership) paceGrowth(changes []table.Entry) kv.Outcome {
 	p, env := l.peer, l.peer.env
 	headroom := l.quorumHeadroom()
 	settled := env.Health.Room > room.Plenty && env.Now >= env.FullSince.Add(env.Leases.Period())
@@ -134,15 +135,15 @@ func (p *Peer) membersBelow(level room.Level) quorum.Set {
 
 // refusedAt returns the first level that has no room for a write. The keys have been counted with their
 // allowances, so a write that stays within those is no growth.
-func (p *Peer) refusedAt(changes []kv.Entry) room.Level {
-	if len(changes) == 1 && kv.IsHorizon(changes[0].Key) {
+func (p *Peer) refusedAt(changes []table.Entry) room.Level {
+	if len(changes) == 1 && table.IsHorizon(changes[0].Key) {
 		return room.None + 1 // A read has met a hold whose time is up, and reads are never refused.
 	}
 	growth, reserves := 0, 0
 	overwrites := false
 	for _, change := range changes {
 		old, _ := p.Keys.Get(change.Key)
-		old, change, counts := kv.Weighed(old, change)
+		old, change, counts := table.Weighed(old, change)
 		if !counts {
 			continue // Holds must end, and marks go, even when there is no room.
 		}
@@ -170,7 +171,7 @@ func (p *Peer) refusedAt(changes []kv.Entry) room.Level {
 const keyOverhead = 64
 
 // countedSize is an entry's size as if its value were not short, or zero if it is absent.
-func countedSize(e *kv.Entry) int {
+func countedSize(e *table.Entry) int {
 	if e.Deletes() {
 		return 0
 	}
@@ -214,7 +215,7 @@ type repairTurns struct {
 // Drafted returns how many bytes a repair keeps beside Keys.
 func (s *sparing) Drafted() int { return s.drafted }
 
-func draftedSize(drafted, marked kv.Entry) int {
+func draftedSize(drafted, marked table.Entry) int {
 	if drafted.Deletes() || drafted.Equal(marked) {
 		return 0
 	}
@@ -239,7 +240,7 @@ func (s *sparing) originalsLimit() int {
 	if s.peer.env.Health.Room >= room.Overfull {
 		return least
 	}
-	return max(min(2*kv.MaxWriteBytes, int(s.peer.env.Margin)), least)
+	return max(min(2*table.MaxWriteBytes, int(s.peer.env.Margin)), least)
 }
 
 // A draft is large once it keeps this part of the peer's size, or leastProofBytes, beside its keys.

@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Beyond these, a node refuses requests rather than let them wait.
@@ -39,8 +40,8 @@ type waiter struct {
 	prefetches bool
 	// inLine is set once it has waited for marks, which it began to do after the write cameAt.
 	inLine bool
-	cameAt kv.Seq
-	seq    kv.Seq
+	cameAt table.Seq
+	seq    table.Seq
 	// wrote is the size of its write, and zero if it only read.
 	wrote int
 	// grew is the mostGrowth of that write.
@@ -227,7 +228,7 @@ func (l *leadership) admit(w waiter, tx *kv.Txn) kv.Outcome {
 		return kv.Late
 	case w.Sender != nil && !l.senderWaits(w.Sender):
 		return kv.HungUp
-	case sizeOf(changes) > kv.MaxWriteBytes && tx.Urgency() != kv.Settling:
+	case sizeOf(changes) > table.MaxWriteBytes && tx.Urgency() != kv.Settling:
 		return kv.TooLarge
 	case env.WaitingBytes >= maxWaitingBytes || p.Mark.Seq-l.committed >= maxUncommitted:
 		return kv.Overloaded
@@ -260,9 +261,9 @@ func (l *leadership) senderWaits(sender *kv.Sender) bool {
 const entryOverhead = 16
 
 // size is roughly what an entry takes in a message. It is never zero.
-func size(e kv.Entry) int { return len(e.Key) + len(e.Value) + entryOverhead }
+func size(e table.Entry) int { return len(e.Key) + len(e.Value) + entryOverhead }
 
-func sizeOf(entries []kv.Entry) (n int) {
+func sizeOf(entries []table.Entry) (n int) {
 	for i := range entries {
 		n += size(entries[i])
 	}

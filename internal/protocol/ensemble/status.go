@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Status is what a peer can tell an operator.
@@ -17,7 +17,7 @@ type Status struct {
 	// Leading means that a quorum is sealed, and Serving that clients are answered too.
 	Leading, Serving bool
 	Proven, Marked   bool
-	Seq              kv.Seq
+	Seq              table.Seq
 	Keys, Bytes      int
 	// Reads and Writes count what it has done as leader since the node started.
 	Reads, Writes uint64
@@ -40,7 +40,7 @@ type Status struct {
 // Debt says that a member has acknowledged the writes up to Holds, and that those up to Owes are committed.
 type Debt struct {
 	Member      quorum.NodeID
-	Holds, Owes kv.Seq
+	Holds, Owes table.Seq
 }
 
 // Debts is what one leader's members owe it at one moment.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // undo remembers what a leader's uncommitted writes replaced, so that a read can be answered from
@@ -15,14 +15,14 @@ import (
 // then on it must wait, or it could show a timed-out write absent that a later read shows present.
 // A client that sends no deadline may time out at any moment, and give no sign, so no read passes its writes.
 type undo struct {
-	replaced []kv.Entry // oldest first; a key that was absent has version zero
+	replaced []table.Entry // oldest first; a key that was absent has version zero
 	writes   []undoWrite
 	// skipped is the last write that was not recorded, for lack of room.
-	skipped kv.Seq
+	skipped table.Seq
 }
 
 type undoWrite struct {
-	seq      kv.Seq
+	seq      table.Seq
 	keys     int
 	passable mono.Time // until
 }
@@ -31,20 +31,20 @@ type undoWrite struct {
 const maxUndoKeys = 64
 
 // record must come before the write is applied to keys.
-func (u *undo) record(keys *kv.Table, seq kv.Seq, changes []kv.Entry, passable mono.Time) {
+func (u *undo) record(keys *table.Table, seq table.Seq, changes []table.Entry, passable mono.Time) {
 	if len(u.replaced)+len(changes) > maxUndoKeys {
 		u.skipped = seq
 		return
 	}
 	u.writes = append(u.writes, undoWrite{seq, len(changes), passable})
 	for i := range changes {
-		u.replaced = append(u.replaced, kv.Entry{})
+		u.replaced = append(u.replaced, table.Entry{})
 		// An absent key is the request's, and is not read after the request has timed out.
 		keys.Before(&changes[i], &u.replaced[len(u.replaced)-1])
 	}
 }
 
-func (u *undo) forget(committed kv.Seq) {
+func (u *undo) forget(committed table.Seq) {
 	writes, keys := 0, 0
 	for ; writes < len(u.writes) && u.writes[writes].seq <= committed; writes++ {
 		keys += u.writes[writes].keys
@@ -53,7 +53,7 @@ func (u *undo) forget(committed kv.Seq) {
 }
 
 // passable returns what every uncommitted write replaced, or nil if a read may not pass them all.
-func (u *undo) passable(now mono.Time, committed kv.Seq) []kv.Entry {
+func (u *undo) passable(now mono.Time, committed table.Seq) []table.Entry {
 	if u.skipped > committed || slices.ContainsFunc(u.writes, func(w undoWrite) bool { return now >= w.passable }) {
 		return nil
 	}

@@ -6,15 +6,16 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func TestReadsPassOnlyWritesThatAreAllRecordedAndInTime(t *testing.T) {
-	var keys kv.Table
+	var keys table.Table
 	var u undo
-	write := func(seq kv.Seq, count int, passable mono.Time) {
-		var changes []kv.Entry
+	write := func(seq table.Seq, count int, passable mono.Time) {
+		var changes []table.Entry
 		for i := range count {
-			changes = append(changes, kv.Entry{Key: fmt.Append(nil, i), Version: seq})
+			changes = append(changes, table.Entry{Key: fmt.Append(nil, i), Version: seq})
 		}
 		u.record(&keys, seq, changes, passable)
 		for _, change := range changes {
@@ -22,16 +23,16 @@ func TestReadsPassOnlyWritesThatAreAllRecordedAndInTime(t *testing.T) {
 		}
 	}
 	// see returns the version of the first key, and the seq that must commit before it is shown.
-	see := func(now mono.Time, committed kv.Seq) [2]kv.Seq {
+	see := func(now mono.Time, committed table.Seq) [2]table.Seq {
 		var tx kv.Txn
 		u.forget(committed)
-		tx.Begin(kv.Basis{Keys: &keys, Erasures: new(kv.Erasures), Replaced: u.passable(now, committed)})
+		tx.Begin(kv.Basis{Keys: &keys, Erasures: new(table.Erasures), Replaced: u.passable(now, committed)})
 		e, _ := tx.Get([]byte("0"))
-		return [2]kv.Seq{e.Version, tx.Depends()}
+		return [2]table.Seq{e.Version, tx.Depends()}
 	}
-	expect := func(when string, got [2]kv.Seq, version kv.Seq) {
+	expect := func(when string, got [2]table.Seq, version table.Seq) {
 		t.Helper()
-		if got != [2]kv.Seq{version, version} {
+		if got != [2]table.Seq{version, version} {
 			t.Errorf("%s: version and dependency are %v, want %d", when, got, version)
 		}
 	}
@@ -48,10 +49,10 @@ func TestReadsPassOnlyWritesThatAreAllRecordedAndInTime(t *testing.T) {
 
 // A watch that was stamped with an uncommitted delete would miss that very delete.
 func TestAStampWaitsForTheDeleteThatItNames(t *testing.T) {
-	key, erasures := []byte("seat"), new(kv.Erasures)
+	key, erasures := []byte("seat"), new(table.Erasures)
 	*erasures.Of(key) = 7
 	var tx kv.Txn
-	tx.Begin(kv.Basis{Keys: new(kv.Table), Erasures: erasures, Replaced: []kv.Entry{{Key: key}, {Key: key, Version: 6}}})
+	tx.Begin(kv.Basis{Keys: new(table.Table), Erasures: erasures, Replaced: []table.Entry{{Key: key}, {Key: key, Version: 6}}})
 	if tx.Stamp(key); tx.Depends() != 7 {
 		t.Errorf("the stamp depends on %d", tx.Depends())
 	}

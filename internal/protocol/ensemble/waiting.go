@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // waitingRoom holds the requests that marks are in the way of. They are not parked, since that would hold up
@@ -28,12 +29,12 @@ type line struct {
 func (r *waitingRoom) isEmpty() bool { return len(r.lines) == 0 }
 
 // holdsBack reports whether a connection has a line.
-func (m *marks) holdsBack(pass *kv.Pass) bool {
+func (m *markedKeys) holdsBack(pass *kv.Pass) bool {
 	return m != nil && pass.Waits && m.byConnection[pass.Connection] != nil
 }
 
 // joinLine puts a request behind those of its connection, and reports whether there are any.
-func (m *marks) joinLine(w *waiter) bool {
+func (m *markedKeys) joinLine(w *waiter) bool {
 	if !m.holdsBack(&w.Pass) || w.inLine {
 		return false
 	}
@@ -59,7 +60,7 @@ func (l *leadership) marksBlock(w *waiter, tx *kv.Txn) bool {
 }
 
 // hold refuses a request that is blocked, or starts a line with it. It reports false if that is first in a line already.
-func (m *marks) hold(w waiter, obstacle []byte) bool {
+func (m *markedKeys) hold(w waiter, obstacle []byte) bool {
 	switch {
 	case w.inLine:
 		m.byConnection[w.Pass.Connection].obstacle = obstacle
@@ -79,12 +80,12 @@ func (m *marks) hold(w waiter, obstacle []byte) bool {
 // mostCompared bounds the work of finding the lines that a write may have freed. Beyond it, they wait for a tick.
 const mostCompared = 16 << 10
 
-func (r *waitingRoom) noteChanges(changes []kv.Entry) {
+func (r *waitingRoom) noteChanges(changes []table.Entry) {
 	if len(r.lines)*len(changes) > mostCompared {
 		return
 	}
 	for _, ln := range r.lines {
-		if ln.obstacle == nil || slices.ContainsFunc(changes, func(e kv.Entry) bool { return bytes.Equal(e.Key, ln.obstacle) }) {
+		if ln.obstacle == nil || slices.ContainsFunc(changes, func(e table.Entry) bool { return bytes.Equal(e.Key, ln.obstacle) }) {
 			ln.woken, r.woken = true, true
 		}
 	}
@@ -97,7 +98,7 @@ func (r *waitingRoom) wakeAll() {
 }
 
 // resume starts the requests that may no longer have to wait.
-func (m *marks) resume() {
+func (m *markedKeys) resume() {
 	p := m.lead.peer
 	if !m.woken {
 		return
@@ -125,7 +126,7 @@ func (m *marks) resume() {
 }
 
 // dismiss answers all that waits, when the leadership has ended.
-func (m *marks) dismiss() {
+func (m *markedKeys) dismiss() {
 	if m == nil {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 )
 
@@ -59,7 +60,7 @@ func (l *leadership) admitQuery(at Instant, q *watch.Query) {
 }
 
 // shownTimes returns the clocks by which subscribers are told when a duration will end.
-func (l *leadership) shownTimes(at Instant) kv.Times {
+func (l *leadership) shownTimes(at Instant) table.Times {
 	if at.Wall == 0 {
 		at.Wall = l.peer.env.RoughTime()
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A leader that is stuck on a write which it can send to nobody has the highest mark. Usually the others
@@ -28,22 +29,22 @@ type tail struct {
 	wanted bool
 	// replaced is oldest first, and covers every write after skipped.
 	replaced []replacement
-	skipped  kv.Seq
+	skipped  table.Seq
 	// ahead is kept for every write.
 	ahead headStart
 }
 
 type replacement struct {
-	by kv.Seq
+	by table.Seq
 	// old has version zero if the key was absent.
-	old kv.Entry
+	old table.Entry
 }
 
 // smallWriteBytes is the size of a write that fits in a packet on any link.
 const smallWriteBytes = 512
 
 // remember must come before the write with the given seq and size is applied.
-func (l *leadership) remember(seq kv.Seq, writeBytes int, changes []kv.Entry) {
+func (l *leadership) remember(seq table.Seq, writeBytes int, changes []table.Entry) {
 	p, t := l.peer, &l.tail
 	t.ahead.add(seq, copiedSize(changes))
 	wanted := t.wanted || writeBytes > smallWriteBytes || len(t.replaced) > 0
@@ -52,7 +53,7 @@ func (l *leadership) remember(seq kv.Seq, writeBytes int, changes []kv.Entry) {
 			t.skipped = seq
 			return
 		}
-		var old kv.Entry
+		var old table.Entry
 		if p.Keys.Before(&changes[i], &old); old.Deletes() {
 			old.Key = bytes.Clone(old.Key)
 		}
@@ -62,7 +63,7 @@ func (l *leadership) remember(seq kv.Seq, writeBytes int, changes []kv.Entry) {
 }
 
 // forgetTail drops what the writes up to seq replaced.
-func (l *leadership) forgetTail(seq kv.Seq) {
+func (l *leadership) forgetTail(seq table.Seq) {
 	t, count := &l.tail, 0
 	t.ahead.commit(seq)
 	for ; count < len(t.replaced) && t.replaced[count].by <= seq; count++ {
@@ -73,7 +74,7 @@ func (l *leadership) forgetTail(seq kv.Seq) {
 	}
 }
 
-func tailCost(e kv.Entry) int {
+func tailCost(e table.Entry) int {
 	const replacementBytes = 96
 	return size(e) + replacementBytes
 }

@@ -1,6 +1,8 @@
 package kv
 
-import "github.com/zeebo/xxh3"
+import (
+	"github.com/zeebo/xxh3"
+)
 
 // Deletes remembers which keys a leader has last deleted, so that a Draft can tell whether an absent key was there at its
 // start. Erasures alone would suspect every key while many end. It takes no memory before the first draft, and may be nil.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Draft is a transaction that is worked out ahead, outside every lock, because that may take long.
@@ -21,7 +22,7 @@ type Draft struct {
 	// gate is what StartBehind was given.
 	gate <-chan struct{}
 	// reads holds what was fetched, in order. An absent key has only its name.
-	reads []Entry
+	reads []table.Entry
 	// blind has the keys that were written without being read, in the belief that they were Plain or absent.
 	// If noRecords is set, the table had no other entries at the start, and those keys were not looked at.
 	blind     [][]byte
@@ -65,29 +66,29 @@ func (d *draftStart) Run(tx *Txn) {
 	d.led, tx.errand = true, peeks
 }
 
-func (d *Draft) fetch(key []byte) (Entry, bool) {
+func (d *Draft) fetch(key []byte) (table.Entry, bool) {
 	if !d.led {
-		return Entry{}, false
+		return table.Entry{}, false
 	}
-	d.reads = append(d.reads, Entry{Key: key})
+	d.reads = append(d.reads, table.Entry{Key: key})
 	d.led = false
 	d.peek((*draftFetch)(d))
 	if e := d.reads[len(d.reads)-1]; !e.Deletes() {
 		return e, true
 	}
-	return Entry{}, false
+	return table.Entry{}, false
 }
 
 // fetchRecord is Txn.record. A key that is only written may change meanwhile, as long as it becomes no record.
-func (d *Draft) fetchRecord(key []byte) (Entry, bool) {
+func (d *Draft) fetchRecord(key []byte) (table.Entry, bool) {
 	if reads := len(d.reads); !d.noRecords {
-		if e, _ := d.fetch(key); e.Kind != Plain {
+		if e, _ := d.fetch(key); e.Kind != table.Plain {
 			return e, true
 		}
 		d.reads = d.reads[:reads]
 	}
 	d.blind = append(d.blind, key)
-	return Entry{}, false
+	return table.Entry{}, false
 }
 
 type draftFetch Draft
@@ -165,7 +166,7 @@ func (d *Draft) holdsIn(tx *Txn) bool {
 	if d.needsWall && tx.Now() != 0 && d.basis.Now.Wall == 0 {
 		return false
 	}
-	if d.holdsUntil <= (Pools{tx}).present() || d.advances && tx.basis.Now.Elapsed < d.basis.Now.Elapsed {
+	if d.holdsUntil <= (Pools{tx}).Present() || d.advances && tx.basis.Now.Elapsed < d.basis.Now.Elapsed {
 		return false
 	}
 	for _, key := range d.blind {
@@ -176,7 +177,7 @@ func (d *Draft) holdsIn(tx *Txn) bool {
 	for _, then := range d.reads {
 		now, present := tx.load(then.Key)
 		if !present {
-			now = Entry{Key: then.Key}
+			now = table.Entry{Key: then.Key}
 		}
 		// The version alone would not do: that of a write which was never committed is used again.
 		if !now.Equal(then) {

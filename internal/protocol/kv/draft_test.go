@@ -1,10 +1,14 @@
 package kv
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
 
 func TestADraftHoldsOnlyIfARunNowWouldBeTheSame(t *testing.T) {
 	seat, free, other := []byte("seat"), []byte("free"), []byte("other")
-	held := Entry{Key: seat, Value: []byte("ann"), Version: 90, Expiry: Date(1000)}
+	held := table.Entry{Key: seat, Value: []byte("ann"), Version: 90, Expiry: table.Date(1000)}
 	read := func(d *Draft) {
 		d.Get(seat)
 		d.Get(free)
@@ -17,11 +21,11 @@ func TestADraftHoldsOnlyIfARunNowWouldBeTheSame(t *testing.T) {
 		holds  bool
 	}{
 		{"nothing happens", read, func(*Basis) {}, true},
-		{"a key that it only writes is written", read, func(b *Basis) { b.Keys.Apply(Entry{Key: other, Version: 100}); b.Next++ }, true},
-		{"an absent key appears", read, func(b *Basis) { b.Keys.Apply(Entry{Key: free, Version: 100}) }, false},
-		{"a key is deleted", read, func(b *Basis) { b.Keys.Apply(Entry{Key: seat}) }, false},
+		{"a key that it only writes is written", read, func(b *Basis) { b.Keys.Apply(table.Entry{Key: other, Version: 100}); b.Next++ }, true},
+		{"an absent key appears", read, func(b *Basis) { b.Keys.Apply(table.Entry{Key: free, Version: 100}) }, false},
+		{"a key is deleted", read, func(b *Basis) { b.Keys.Apply(table.Entry{Key: seat}) }, false},
 		{"a key ends", read, func(b *Basis) { b.Now.Wall = 2000 }, false},
-		{"a lost write's version is used again", read, func(b *Basis) { b.Keys.Apply(Entry{Key: seat, Version: 90, Expiry: Date(1000)}) }, false},
+		{"a lost write's version is used again", read, func(b *Basis) { b.Keys.Apply(table.Entry{Key: seat, Version: 90, Expiry: table.Date(1000)}) }, false},
 		{"leadership has been elsewhere", read, func(b *Basis) { b.Epoch++ }, false},
 		{"the version that it told of is taken", func(d *Draft) { d.Version() }, func(b *Basis) { b.Next++ }, false},
 		{"the version that it read back is taken", func(d *Draft) { read(d); d.Get(other) }, func(b *Basis) { b.Next++ }, false},
@@ -51,8 +55,8 @@ func TestADraftHoldsOnlyIfARunNowWouldBeTheSame(t *testing.T) {
 
 // A script's error may tell what it read, so that must be committed first, and an end that it saw must last.
 func TestADraftThatIsRolledBackKeepsWhatItRead(t *testing.T) {
-	uncommitted := Entry{Key: []byte("a"), Version: 99}
-	due := Entry{Key: []byte("b"), Version: 5, Expiry: Date(2)}
+	uncommitted := table.Entry{Key: []byte("a"), Version: 99}
+	due := table.Entry{Key: []byte("b"), Version: 5, Expiry: table.Date(2)}
 	basis := newBasis(uncommitted, due)
 	basis.Now.Wall = 10
 	var tx Txn
@@ -75,12 +79,12 @@ func TestADraftThatIsRolledBackKeepsWhatItRead(t *testing.T) {
 func TestADraftThatShowsItsClockHasTheKeysOfThatInstant(t *testing.T) {
 	key := []byte("key")
 	erase := func(b *Basis, name []byte) {
-		b.Keys.Apply(Entry{Key: name})
+		b.Keys.Apply(table.Entry{Key: name})
 		b.Deletes.Note(name)
 		*b.Erasures.Of(key) = b.Next
 		b.Next++
 	}
-	write := func(b *Basis) { b.Keys.Apply(Entry{Key: key, Version: b.Next}); b.Next++ }
+	write := func(b *Basis) { b.Keys.Apply(table.Entry{Key: key, Version: b.Next}); b.Next++ }
 	read := func(d *Draft) { d.Get(key) }
 	for _, c := range []struct {
 		name   string
@@ -93,7 +97,7 @@ func TestADraftThatShowsItsClockHasTheKeysOfThatInstant(t *testing.T) {
 		{"ends", func(b *Basis) { b.Now.Wall = 2000 }, read, false},
 		{"is swept", func(b *Basis) { erase(b, key) }, read, false},
 		{"stays", func(b *Basis) { b.Now.Wall = 500 }, read, true},
-		{"was absent, and another of its class goes", func(b *Basis) { erase(b, []byte("other")); b.Keys.Apply(Entry{Key: key}) }, read, true},
+		{"was absent, and another of its class goes", func(b *Basis) { erase(b, []byte("other")); b.Keys.Apply(table.Entry{Key: key}) }, read, true},
 	} {
 		for i, show := range []func(*Draft){
 			func(*Draft) {},
@@ -101,7 +105,7 @@ func TestADraftThatShowsItsClockHasTheKeysOfThatInstant(t *testing.T) {
 			func(d *Draft) { d.Left(d.After(1)) },
 			func(d *Draft) { d.Compare(d.After(1), d.After(2)) },
 		} {
-			basis := newBasis(Entry{Key: key, Version: 90, Expiry: Date(1000)})
+			basis := newBasis(table.Entry{Key: key, Version: 90, Expiry: table.Date(1000)})
 			basis.Deletes = new(Deletes)
 			var tx Txn
 			var draft Draft

@@ -6,8 +6,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // run runs a function as one transaction, and commits what it wrote.
@@ -27,13 +27,13 @@ func present(b *Basis, key []byte) (ok bool) {
 func TestHoldsEndWholeAndOnTimeUnderAnyLeaders(t *testing.T) {
 	type hold struct {
 		keys  [2][]byte
-		timer Timer
+		timer table.Timer
 		// ended is set once a key has been seen absent, and wasDue once the clocks have been at its time.
 		ended, wasDue bool
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		b := newBasis()
-		b.Now = Times{1e15, 1e9}
+		b.Now = table.Times{Wall: 1e15, Elapsed: 1e9}
 		var holds []*hold
 		steps := func(t *rapid.T, from, to int64) int64 { return 50_000 * rapid.Int64Range(from, to).Draw(t, "steps") }
 		anyKey := func(t *rapid.T) (*hold, []byte) {
@@ -46,18 +46,18 @@ func TestHoldsEndWholeAndOnTimeUnderAnyLeaders(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"wait": func(t *rapid.T) {
 				wait := steps(t, 1, 8)
-				b.Now = Times{b.Now.Wall + Wall(wait), b.Now.Elapsed + elapsed.Time(wait)}
+				b.Now = table.Times{Wall: b.Now.Wall + table.Wall(wait), Elapsed: b.Now.Elapsed + elapsed.Time(wait)}
 			},
 			"change of leader": func(t *rapid.T) {
-				b.Now = Times{b.Now.Wall + Wall(steps(t, -20, 20)), b.Now.Elapsed - elapsed.Time(steps(t, 0, 4))}
+				b.Now = table.Times{Wall: b.Now.Wall + table.Wall(steps(t, -20, 20)), Elapsed: b.Now.Elapsed - elapsed.Time(steps(t, 0, 4))}
 			},
 			"hold": func(t *rapid.T) {
 				ttl := steps(t, 1, 12)
 				h := &hold{keys: [2][]byte{fmt.Append(nil, "a", len(holds)), fmt.Append(nil, "b", len(holds))}}
 				holds = append(holds, h)
 				run(&b, func(tx *Txn) {
-					end := tx.Now() + Wall(ttl)
-					h.timer = rapid.SampledFrom([]Timer{tx.After(ttl), Date(end), Timer(end)}).Draw(t, "timer")
+					end := tx.Now() + table.Wall(ttl)
+					h.timer = rapid.SampledFrom([]table.Timer{tx.After(ttl), table.Date(end), table.Timer(end)}).Draw(t, "timer")
 					for _, key := range h.keys {
 						tx.Set(key, nil, h.timer)
 					}
@@ -95,40 +95,6 @@ func TestHoldsEndWholeAndOnTimeUnderAnyLeaders(t *testing.T) {
 	})
 }
 
-func TestAHorizonStaysSmallWithoutTheTimeOfDay(t *testing.T) {
-	var h *Horizon
-	for now, next := (Times{Wall: 1e15}), Seq(100); next < 1000; now, next = (Times{Elapsed: now.Elapsed + 1000}), next+1 {
-		h = ReadHorizon(h.Advanced(now, next))
-	}
-	if cutoffs := len(h.cutoffs); cutoffs != 2 {
-		t.Errorf("it has %d cutoffs", cutoffs)
-	}
-}
-
-// Release 0.2 has ended the timers up to 9 s, and those that the leader who inherited write 20 had stamped, up to 9.5 s.
-func TestAnOldHorizonKeepsItsMeaning(t *testing.T) {
-	cutoff := func(until Wall, ownOnly bool, inherited Seq) []byte {
-		return codec.AppendUint(codec.AppendBool(codec.AppendUint(codec.AppendInt(nil, until), Seq(50)), ownOnly), inherited)
-	}
-	h := ReadHorizon(Entry{Key: horizonKey, Value: append(cutoff(9_500_000, true, 20), cutoff(9_000_000, false, 0)...), Version: 50})
-	for range 2 {
-		for _, c := range []struct {
-			version Seq
-			timer   Timer
-			ended   bool
-		}{
-			{10, 9_000_000, true}, {10, 9_000_004, false},
-			{30, 9_500_000 | unreservedBit, true}, {30, 9_500_004, false}, {30, 9_400_000 | foreignClockBit, false},
-			{60, 4, false}, {60, Date(4), false},
-		} {
-			if ended := h.Ends(Entry{Version: c.version, Expiry: c.timer}); ended != c.ended {
-				t.Errorf("ended is %v for %+v", ended, c)
-			}
-		}
-		h = ReadHorizon(h.Advanced(Times{Wall: 1}, 100)) // by a clock that is far behind
-	}
-}
-
 // The backup is restored in two writes, on a clock that runs meanwhile.
 func TestARestoredHoldHasItsTimeLeftAndEndsWhole(t *testing.T) {
 	const left = 10_000_000
@@ -141,7 +107,7 @@ func TestARestoredHoldHasItsTimeLeftAndEndsWhole(t *testing.T) {
 		tx.Set([]byte("over"), nil, tx.After(left))
 	})
 	old.Now.Elapsed += 2 * left
-	var saved []Entry
+	var saved []table.Entry
 	snapshot := old.Snapshot()
 	for e := range snapshot.All() {
 		if e, live := snapshot.Portable(e); live {
@@ -166,8 +132,8 @@ func TestARestoredHoldHasItsTimeLeftAndEndsWhole(t *testing.T) {
 
 func TestWatchingAnEndedKey(t *testing.T) {
 	key := []byte("seat")
-	b := newBasis(Entry{Key: key, Version: 10, Expiry: Date(1000)})
-	stamp := func() (s Seq) {
+	b := newBasis(table.Entry{Key: key, Version: 10, Expiry: table.Date(1000)})
+	stamp := func() (s table.Seq) {
 		run(&b, func(tx *Txn) { s = tx.Stamp(key) })
 		return s
 	}
@@ -177,21 +143,9 @@ func TestWatchingAnEndedKey(t *testing.T) {
 	if _, stored := b.Keys.Get(key); stored || stamp() != ended {
 		t.Error("the key is left for a sweep, or its stamp changes by itself")
 	}
-	run(&b, func(tx *Txn) { tx.Set(key, nil, Date(2000)) })
+	run(&b, func(tx *Txn) { tx.Set(key, nil, table.Date(2000)) })
 	b.Now.Wall = 2000
 	if stamp() == ended {
 		t.Error("a hold came and went without changing the stamp")
-	}
-}
-
-func TestSweepingATableLeavesItsForkAlone(t *testing.T) {
-	table := new(Table)
-	table.Apply(Entry{Key: []byte("seat"), Version: 1, Expiry: Date(4)})
-	for _, table := range []*Table{table, table.Fork()} {
-		found := false
-		table.Expired(Times{Wall: 4}, 0, func(Entry) { found = true })
-		if !found {
-			t.Error("the expired key is not found")
-		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A ledger says how much of a pool is held until when. Nothing is written when a claim ends, so the pool must be able
@@ -46,11 +47,8 @@ const (
 )
 
 func newLedger(tx *Txn, pool []byte) ledger {
-	return ledger{tx: tx, pool: pool, present: Pools{tx}.present(), next: neverDue}
+	return ledger{tx: tx, pool: pool, present: Pools{tx}.Present(), next: neverDue}
 }
-
-// dueAt returns a duration that is due at a reading of the elapsed clock, and reserves no room.
-func dueAt(due elapsed.Time) Timer { return newTimer(int64(due-elapsed.Grain), unreservedBit) }
 
 func (l *ledger) append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendInt(b, l.sum), l.next)
@@ -65,7 +63,7 @@ func (l *ledger) read(r *codec.Reader) {
 	l.height, l.nodes, l.recent = int(r.Uint()), r.Uint(), r.Rest()
 	tx := l.tx
 	// Like a key's absence, this must not be shown before a horizon that says so is committed.
-	if reached := tx.basis.Horizon.latest().Elapsed; l.next <= reached {
+	if reached := tx.basis.Horizon.Reach().Elapsed; l.next <= reached {
 		tx.depends = max(tx.depends, tx.basis.Horizon.Seq)
 		l.sumAfter(reached)
 	}
@@ -181,7 +179,7 @@ func (l *ledger) changeNode(into []span, node uint64, height int, amounts []span
 // writeNode stores spans in a node, or in a new one if that is zero, and in more if they do not fit. It appends a span for each.
 func (l *ledger) writeNode(into []span, node uint64, spans []span) []span {
 	if len(spans) == 0 && node != 0 {
-		l.tx.change(Entry{Key: l.nameOf(node)})
+		l.tx.change(table.Entry{Key: l.nameOf(node)})
 	}
 	for pieces := (len(spans) + nodeSpans - 1) / nodeSpans; pieces > 0; pieces, node = pieces-1, 0 {
 		if node == 0 {
@@ -189,11 +187,11 @@ func (l *ledger) writeNode(into []span, node uint64, spans []span) []span {
 			node = l.nodes
 		}
 		piece, all := spans[:len(spans)/pieces], span{node: node}
-		value := appendSpans([]byte{byte(nodeForm)}, piece)
+		value := appendSpans([]byte{byte(table.NodeForm)}, piece)
 		for _, s := range piece {
 			all.due, all.sum = s.due, all.sum+s.sum
 		}
-		l.tx.change(Entry{Key: l.nameOf(node), Value: value, Version: l.tx.basis.Next, Expiry: dueAt(all.due), Kind: Pooled})
+		l.tx.change(table.Entry{Key: l.nameOf(node), Value: value, Version: l.tx.basis.Next, Expiry: table.DueAt(all.due), Kind: table.Pooled})
 		into, spans = append(into, all), spans[len(piece):]
 	}
 	return into
@@ -201,7 +199,7 @@ func (l *ledger) writeNode(into []span, node uint64, spans []span) []span {
 
 // nameOf has the pool's whole key, since a hash of it could be made to collide with that of somebody else's pool.
 func (l *ledger) nameOf(node uint64) []byte {
-	return codec.AppendFixed(hiddenName(nodeForm, l.pool), node)
+	return codec.AppendFixed(table.HiddenName(table.NodeForm, l.pool), node)
 }
 
 // readNode appends a node's spans that are due after a time. A Draft may find the node missing, but is then thrown away.
@@ -210,7 +208,7 @@ func (l *ledger) readNode(into []span, node uint64, after elapsed.Time) []span {
 		return into
 	}
 	e, _ := l.tx.load(l.nameOf(node))
-	return readSpans(into, e.fields(), after)
+	return readSpans(into, e.Fields(), after)
 }
 
 // appendSpans encodes spans that are in the order of their times.

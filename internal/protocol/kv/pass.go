@@ -1,6 +1,8 @@
 package kv
 
-import "github.com/brightgate/tutti/internal/protocol/room"
+import (
+	"github.com/brightgate/tutti/internal/protocol/room"
+)
 
 // Pass is what a client has shown, which decides whether it may use keys whose history has been broken by a
 // restore or a loss. The zero Pass is that of a client that has given no name, as no stock client does.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Pools is a transaction's view of pools and their claims.
@@ -54,14 +55,14 @@ func (ps Pools) SetCapacity(key []byte, capacity int64) {
 
 // Existing returns the version of a live claim, and what is left of its pool. The transaction refuses if the key
 // holds anything but a claim of that amount from that pool.
-func (ps Pools) Existing(poolKey, key []byte, amount int64) (version Seq, left int64, found bool) {
+func (ps Pools) Existing(poolKey, key []byte, amount int64) (version table.Seq, left int64, found bool) {
 	if _, present := ps.Get(key); !present {
 		return 0, 0, false
 	}
 	e, _ := ps.load(key)
-	e = e.unmarked()
+	e = e.Unmarked()
 	var p pool
-	if c := readClaim(e); c.amount != amount || !bytes.Equal(c.pool, poolKey) {
+	if c := table.ReadClaim(e); c.Amount != amount || !bytes.Equal(c.Pool, poolKey) {
 		ps.refuse(errOtherClaim)
 	} else {
 		p.open(ps.Txn, poolKey)
@@ -70,7 +71,7 @@ func (ps Pools) Existing(poolKey, key []byte, amount int64) (version Seq, left i
 }
 
 // Take makes a claim under a key that has been found absent, or reports false if too few are left.
-func (ps Pools) Take(poolKey, key []byte, amount, capacity int64, timer Timer) (left int64, taken bool) {
+func (ps Pools) Take(poolKey, key []byte, amount, capacity int64, timer table.Timer) (left int64, taken bool) {
 	var p pool
 	if !p.open(ps.Txn, poolKey) {
 		return 0, false
@@ -85,10 +86,10 @@ func (ps Pools) Take(poolKey, key []byte, amount, capacity int64, timer Timer) (
 	if _, found := ps.record(key); found {
 		ps.block(key, marking)
 	}
-	value := append(make([]byte, 0, 24+len(poolKey)), byte(claimForm))
+	value := append(make([]byte, 0, 24+len(poolKey)), byte(table.ClaimForm))
 	value = append(codec.AppendInt(codec.AppendInt(appendDecimal(value, amount), amount), p.capacity), poolKey...)
 	ps.noteRetake(key, value)
-	e := Entry{Key: key, Value: value, Version: ps.basis.Next, Expiry: ps.claimTimer(timer), Kind: Pooled}
+	e := table.Entry{Key: key, Value: value, Version: ps.basis.Next, Expiry: ps.claimTimer(timer), Kind: table.Pooled}
 	if ps.change(e); ps.skipsSums {
 		return p.left() - amount, true
 	}
@@ -123,13 +124,13 @@ func (p *pool) expect(capacity int64) {
 }
 
 // stamp is Txn.Stamp for a pool or a claim that is present. A pool's version ignores releases, confirms and ends, but a watch must not.
-func (ps Pools) stamp(shown Entry) Seq {
+func (ps Pools) stamp(shown table.Entry) table.Seq {
 	stored, _ := ps.load(shown.Key)
-	if stored = stored.unmarked(); !stored.isPool() {
+	if stored = stored.Unmarked(); !stored.IsPool() {
 		return shown.Version
 	}
 	sums, _ := ps.Sums(shown.Key)
-	return Seq(xxh3.HashSeed(stored.Value, uint64(stored.Version)) + uint64(sums.Held))
+	return table.Seq(xxh3.HashSeed(stored.Value, uint64(stored.Version)) + uint64(sums.Held))
 }
 
 func appendDecimal(b []byte, n int64) []byte {
@@ -137,44 +138,26 @@ func appendDecimal(b []byte, n int64) []byte {
 	return codec.AppendBytes(b, strconv.AppendInt(digits[:0], n, 10))
 }
 
-// claim is what a claim's entry holds. It is zero for any other entry.
-type claim struct {
-	text   []byte
-	amount int64
-	// capacity is what the pool's was at the take. If OF made the pool, it is enough to make that again.
-	capacity int64
-	pool     []byte
-}
-
-// readClaim decodes a claim's entry.
-func readClaim(e Entry) claim {
-	if e.form() != claimForm {
-		return claim{}
-	}
-	r := e.fields()
-	return claim{r.Bytes(), r.Int(), r.Int(), r.Rest()}
-}
-
-// present returns the time up to which claims have ended, or are about to.
-func (ps Pools) present() elapsed.Time {
-	return max(ps.basis.Now.Elapsed, ps.basis.Horizon.latest().Elapsed)
+// Present returns the time up to which claims have ended, or are about to.
+func (ps Pools) Present() elapsed.Time {
+	return max(ps.basis.Now.Elapsed, ps.basis.Horizon.Reach().Elapsed)
 }
 
 // claimTimer puts a timer off until after the horizon, which a new leader's clock may be a little behind. So a
 // claim has ended exactly if the horizon has reached its time, whichever write made it, and a pool need keep only the times.
-func (ps Pools) claimTimer(t Timer) Timer {
+func (ps Pools) claimTimer(t table.Timer) table.Timer {
 	if t == 0 {
 		return 0
 	}
-	return Duration(max(elapsed.Time(t.end()), ps.present())).unreserved()
+	return table.Duration(max(elapsed.Time(t.End()), ps.Present())).Unreserved()
 }
 
 // replace stores a change of a key that is or becomes a claim.
-func (ps Pools) replace(old, e Entry) {
+func (ps Pools) replace(old, e table.Entry) {
 	e.Expiry = ps.claimTimer(e.Expiry)
 	if !ps.skipsSums {
 		relied := ps.mayStrand(old, e)
-		if ps.recount(old, e); relied {
+		if ps.Recount(old, e); relied {
 			ps.outlast(old)
 		}
 	}
@@ -191,38 +174,38 @@ const (
 	takingStake
 )
 
-// recount brings the pools' sums in line with a change of one key. Every change of a claim but Take goes through here.
-func (ps Pools) recount(old, e Entry) {
+// Recount brings the pools' sums in line with a change of one key. Every change of a claim but Take goes through here.
+func (ps Pools) Recount(old, e table.Entry) {
 	var p pool
-	count := func(e Entry, sign int64, as stake) {
-		c := readClaim(e)
-		if c.amount == 0 {
+	count := func(e table.Entry, sign int64, as stake) {
+		c := table.ReadClaim(e)
+		if c.Amount == 0 {
 			return
 		}
-		if p.tx == nil || !bytes.Equal(p.key, c.pool) {
-			if p.save(); !p.open(ps.Txn, c.pool) {
+		if p.tx == nil || !bytes.Equal(p.key, c.Pool) {
+			if p.save(); !p.open(ps.Txn, c.Pool) {
 				return
 			}
 			if !p.stored {
-				p.capacity = c.capacity
+				p.capacity = c.Capacity
 			}
 		}
-		p.count(e, sign*c.amount, as)
+		p.count(e, sign*c.Amount, as)
 	}
-	countAll := func(e Entry, sign int64) {
-		if !e.isMark() {
+	countAll := func(e table.Entry, sign int64) {
+		if !e.IsMark() {
 			count(e, sign, firmStake)
 			return
 		}
-		m := readMark(e)
-		soonest := m.base
-		if due := m.due().Elapsed; due != neverDue {
-			soonest.Expiry = dueAt(due)
+		m := table.ReadMark(e)
+		soonest := m.Base
+		if due := m.Due().Elapsed; due != neverDue {
+			soonest.Expiry = table.DueAt(due)
 		}
 		count(soonest, sign, markedStake)
-		if m.changesValue() {
-			count(m.base, sign, freeingStake)
-			count(m.intent, sign, takingStake)
+		if m.ChangesValue() {
+			count(m.Base, sign, freeingStake)
+			count(m.Intent, sign, takingStake)
 		}
 	}
 	countAll(e, +1) // This comes first, so that a pool is not left without claims in between.
@@ -239,7 +222,7 @@ type pool struct {
 
 	capacity int64
 	// version is the one that clients see, which changes with each take and each SetCapacity. It is zero if only undecided takes have made the pool.
-	version Seq
+	version table.Seq
 	// lasting is false if OF has made the pool.
 	lasting bool
 	// sold and held are the claims without a mark: those without a timer, and those with one that has not ended.
@@ -259,9 +242,9 @@ func (p *pool) open(tx *Txn, key []byte) bool {
 	switch e, present := tx.load(key); {
 	case !present:
 		p.tx, p.key, p.held = tx, key, newLedger(tx, key)
-	case e.isPool():
+	case e.IsPool():
 		p.read(tx, e)
-	case e.isMark():
+	case e.IsMark():
 		tx.block(key, marking)
 	default:
 		tx.refuse(errNotPool)
@@ -269,17 +252,17 @@ func (p *pool) open(tx *Txn, key []byte) bool {
 	return p.tx != nil
 }
 
-func (p *pool) read(tx *Txn, e Entry) {
+func (p *pool) read(tx *Txn, e table.Entry) {
 	p.tx, p.key, p.stored, p.held = tx, e.Key, true, newLedger(tx, e.Key)
 	r := p.readSums(e)
 	p.held.read(&r)
 }
 
 // readSums decodes all but the ledger, which it returns.
-func (p *pool) readSums(e Entry) codec.Reader {
-	r := e.fields()
+func (p *pool) readSums(e table.Entry) codec.Reader {
+	r := e.Fields()
 	r.Bytes()
-	p.version, p.capacity, p.lasting, p.sold = Seq(r.Uint()), r.Int(), r.Bool(), r.Int()
+	p.version, p.capacity, p.lasting, p.sold = table.Seq(r.Uint()), r.Int(), r.Bool(), r.Int()
 	p.marked, p.freeing, p.markedDue, p.taking = r.Int(), r.Int(), elapsed.Time(r.Int()), r.Int()
 	return r
 }
@@ -289,26 +272,26 @@ func (p *pool) save() {
 		return
 	}
 	if !p.lasting && p.firm() == 0 && !p.isUndecided() {
-		p.tx.change(Entry{Key: p.key})
+		p.tx.change(table.Entry{Key: p.key})
 		return
 	}
-	f := poolForm
+	f := table.PoolForm
 	if p.version == 0 {
-		f = unbornPoolForm
+		f = table.UnbornPoolForm
 	}
 	var room [256]byte
 	b := appendDecimal(append(room[:0], byte(f)), p.capacity)
 	b = codec.AppendInt(codec.AppendBool(codec.AppendInt(codec.AppendUint(b, p.version), p.capacity), p.lasting), p.sold)
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(codec.AppendInt(b, p.marked), p.freeing), p.markedDue), p.taking)
-	e := Entry{Key: p.key, Value: bytes.Clone(p.held.append(b)), Version: p.tx.basis.Next, Kind: Pooled}
+	e := table.Entry{Key: p.key, Value: bytes.Clone(p.held.append(b)), Version: p.tx.basis.Next, Kind: table.Pooled}
 	if !p.lasting && p.sold == 0 && !p.isUndecided() {
-		e.Expiry = dueAt(p.held.last())
+		e.Expiry = table.DueAt(p.held.last())
 	}
 	p.tx.change(e)
 }
 
 // count adds the amount of a claim, which is negative if that is going.
-func (p *pool) count(e Entry, amount int64, as stake) {
+func (p *pool) count(e table.Entry, amount int64, as stake) {
 	switch due := e.Expiry.Due().Elapsed; as {
 	case firmStake:
 		if p.version == 0 {
@@ -332,7 +315,8 @@ func (p *pool) count(e Entry, amount int64, as stake) {
 	}
 }
 
-func (p *pool) firm() int64       { return p.sold + p.held.sum }
+func (p *pool) firm() int64 { return p.sold + p.held.sum }
+
 func (p *pool) isUndecided() bool { return p.marked+p.taking > 0 }
 
 // lastsUntil returns a time before which the pool does not end, however the undecided requests do.

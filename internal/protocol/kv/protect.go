@@ -3,6 +3,8 @@ package kv
 import (
 	"bytes"
 	"errors"
+
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // This file is the one place that keeps commands from damaging the entries that are not Plain. Get, Set and Delete
@@ -33,16 +35,16 @@ func (tx *Txn) TakeRefusal() (why error) {
 }
 
 // show is Get or GetValue for an entry that is not Plain.
-func (tx *Txn) show(e Entry, withVersion bool) (Entry, bool) {
-	if e.isMark() {
-		m := readMark(e)
-		if e = m.base; m.isWritten() {
+func (tx *Txn) show(e table.Entry, withVersion bool) (table.Entry, bool) {
+	if e.IsMark() {
+		m := table.ReadMark(e)
+		if e = m.Base; m.IsWritten() {
 			tx.block(e.Key, writing)
 		} else if e.Expiry != 0 && tx.ended(e) {
 			tx.block(e.Key, marking) // Its guards may yet commit, and until then it must not be seen to end.
 		}
 	}
-	if e.isPool() {
+	if e.IsPool() {
 		var p pool
 		if p.read(tx, e); p.mayBeAbsent() {
 			tx.block(e.Key, anyMark)
@@ -54,19 +56,19 @@ func (tx *Txn) show(e Entry, withVersion bool) (Entry, bool) {
 }
 
 // record returns the entry that a write of a key would replace, unless that is Plain or absent.
-func (tx *Txn) record(key []byte) (Entry, bool) {
+func (tx *Txn) record(key []byte) (table.Entry, bool) {
 	if i := tx.find(key); i >= 0 {
-		return tx.changes[i], tx.changes[i].Kind != Plain
+		return tx.changes[i], tx.changes[i].Kind != table.Plain
 	}
 	if tx.draft != nil {
 		return tx.draft.fetchRecord(key)
 	}
 	if tx.basis.Keys.HasRecords() {
-		if e, _ := tx.basis.get(key, hashAmong(tx.Hints, key)); e.Kind != Plain {
+		if e, _ := tx.basis.get(key, table.HashAmong(tx.Hints, key)); e.Kind != table.Plain {
 			return tx.load(key)
 		}
 	}
-	return Entry{}, false
+	return table.Entry{}, false
 }
 
 // mayMeetRecords is false for nearly every transaction, whose writes then look nothing up.
@@ -75,15 +77,15 @@ func (tx *Txn) mayMeetRecords() bool {
 }
 
 // write is Set and Delete.
-func (tx *Txn) write(e Entry) {
+func (tx *Txn) write(e table.Entry) {
 	old, found := tx.record(e.Key)
 	switch {
 	case !tx.mayChange(e.Key):
 	case !found:
 		tx.change(e)
-	case old.isMark():
+	case old.IsMark():
 		tx.block(e.Key, marking)
-	case old.isPool():
+	case old.IsPool():
 		var p pool
 		switch p.read(tx, old); {
 		case p.mayBeAbsent() || e.Deletes() && p.firm() == 0 && p.isUndecided():
@@ -95,16 +97,16 @@ func (tx *Txn) write(e Entry) {
 		default:
 			tx.change(e)
 		}
-	case old.form() != claimForm:
+	case old.Form() != table.ClaimForm:
 		tx.refuse(errReplyKey)
 	case e.Deletes():
 		Pools{tx}.replace(old, e)
-	case !bytes.Equal(e.Value, readClaim(old).text):
+	case !bytes.Equal(e.Value, table.ReadClaim(old).Text):
 		tx.refuse(errClaimKey)
 	case e.Expiry != 0 && !e.Expiry.IsDuration():
 		tx.refuse(errClaimDate)
 	default:
-		e.Value, e.Kind = old.Value, Pooled
+		e.Value, e.Kind = old.Value, table.Pooled
 		Pools{tx}.replace(old, e)
 	}
 }
@@ -115,7 +117,7 @@ type Savepoint struct{ changes, overwritten int }
 // overwrite is a change that a later one of the same key has replaced.
 type overwrite struct {
 	at  int
-	old Entry
+	old table.Entry
 }
 
 // Save returns a point to roll back to.

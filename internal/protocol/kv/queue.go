@@ -10,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A Queue is the one order in which requests wait for an ensemble's marked keys. They ask again and again, so without it
@@ -26,7 +27,7 @@ type Queue struct {
 	// SyncTime is how long the node's syncs have lately taken. It tells those who wait how often to ask.
 	SyncTime time.Duration
 
-	places map[waiter]*place
+	places map[waiterID]*waiter
 	lines  map[string]*line
 	upkeep
 }
@@ -68,8 +69,8 @@ func needFor(key []byte, does use) need {
 	return n
 }
 
-// A waiter tells a request from all others, each time that it comes.
-type waiter struct {
+// A waiterID tells a request from all others, each time that it comes.
+type waiterID struct {
 	id uint64
 	// slot is that of a request across slots. For any other it is one of the constants below.
 	slot int
@@ -86,21 +87,21 @@ const (
 	alone
 )
 
-func (p *Pass) waiter() waiter {
+func (p *Pass) waiter() waiterID {
 	if p.Place != 0 {
-		return waiter{id: uint64(p.Place), slot: named}
+		return waiterID{id: uint64(p.Place), slot: named}
 	}
-	return waiter{id: uint64(p.Connection), slot: alone}
+	return waiterID{id: uint64(p.Connection), slot: alone}
 }
 
-func (p *Pass) unnamedAt(key []byte) waiter {
-	return waiter{uint64(p.Connection), unnamed, string(key)}
+func (p *Pass) unnamedAt(key []byte) waiterID {
+	return waiterID{uint64(p.Connection), unnamed, string(key)}
 }
 
 // An order is a waiter with its rank. That is noRank if it has no place.
 type order struct {
 	rank uint64
-	waiter
+	waiterID
 }
 
 const noRank = math.MaxUint64
@@ -108,7 +109,7 @@ const noRank = math.MaxUint64
 // RankAfter returns the rank of a request that is to wait behind another.
 func RankAfter(rank uint64) uint64 { return min(rank, noRank-2) + 1 }
 
-type place struct {
+type waiter struct {
 	order
 	shuns map[string]use
 	// wants is the most that it has had to wait for at a pool.
@@ -120,7 +121,7 @@ type place struct {
 	// brief is set if its request might get through without the queue's knowing.
 	brief bool
 	// askedAt was the last write when it last asked. Lapses is zero until that is committed.
-	askedAt Seq
+	askedAt table.Seq
 	lapses  mono.Time
 	// age counts the time of the reviews that it has seen, and until excusedUntil it is taken to be waiting for a mark.
 	age, excusedUntil time.Duration
@@ -129,15 +130,15 @@ type place struct {
 // A line is the places at one key.
 type line struct {
 	// shunning has, for each use, those that shun it, in order. All shun writing, which is the first.
-	shunning [uses][]*place
+	shunning [uses][]*waiter
 	// made is at or after the last write that may have made the key present.
-	made Seq
+	made table.Seq
 }
 
-func (l *line) of(shunned use) []*place { return l.shunning[bits.TrailingZeros8(uint8(shunned))] }
+func (l *line) of(shunned use) []*waiter { return l.shunning[bits.TrailingZeros8(uint8(shunned))] }
 
-func search(places []*place, o order) int {
-	at, _ := slices.BinarySearchFunc(places, o, func(p *place, o order) int {
+func search(places []*waiter, o order) int {
+	at, _ := slices.BinarySearchFunc(places, o, func(p *waiter, o order) int {
 		return cmp.Or(cmp.Compare(p.rank, o.rank), cmp.Compare(p.id, o.id), cmp.Compare(p.slot, o.slot))
 	})
 	return at
@@ -176,7 +177,7 @@ func (q *Queue) takersAhead(o order, pool []byte, left int64) (n int) {
 			return len(takers) - i
 		}
 	}
-	if p := q.places[o.waiter]; p != nil && p.wants > 0 && slices.ContainsFunc(l.of(taking), func(p *place) bool { return p.slot < 0 }) {
+	if p := q.places[o.waiterID]; p != nil && p.wants > 0 && slices.ContainsFunc(l.of(taking), func(p *waiter) bool { return p.slot < 0 }) {
 		return 1
 	}
 	return 0
@@ -213,16 +214,16 @@ func (q *Queue) repay(bytes int) {
 
 // stay gives a transaction's request a place, or keeps the one that it has, and adds to its needs. It gets the next rank unless it has one.
 func (q *Queue) stay(tx *Txn, o order, needs []need, brief bool) {
-	p := q.places[o.waiter]
+	p := q.places[o.waiterID]
 	if q.stalls(tx, needs) {
-		q.leave(o.waiter)
+		q.leave(o.waiterID)
 		return
 	}
 	for _, younger := range tx.displaces {
-		q.leave(younger.waiter)
+		q.leave(younger.waiterID)
 	}
 	if p == nil || o.rank != noRank && o.rank != p.rank {
-		q.leave(o.waiter)
+		q.leave(o.waiterID)
 		if len(needs) == 0 || !q.borrow(bytesPerPlace, tx.Pass.OnlyReads) {
 			return
 		}
@@ -230,10 +231,10 @@ func (q *Queue) stay(tx *Txn, o order, needs []need, brief bool) {
 			o.rank = RankAfter(q.lastRank(needs))
 		}
 		if q.places == nil {
-			q.places, q.lines = map[waiter]*place{}, map[string]*line{}
+			q.places, q.lines = map[waiterID]*waiter{}, map[string]*line{}
 		}
-		p = &place{order: o, shuns: map[string]use{}, onlyReads: tx.Pass.OnlyReads, began: tx.began}
-		q.places[o.waiter] = p
+		p = &waiter{order: o, shuns: map[string]use{}, onlyReads: tx.Pass.OnlyReads, began: tx.began}
+		q.places[o.waiterID] = p
 	}
 	if p.brief, p.askedAt, p.lapses = brief, tx.basis.Next-1, 0; tx.obstacle != nil {
 		p.excusedUntil = p.age + 2*ReviewEvery
@@ -243,7 +244,7 @@ func (q *Queue) stay(tx *Txn, o order, needs []need, brief bool) {
 	}
 }
 
-func (q *Queue) addNeed(p *place, n need, b *Basis) {
+func (q *Queue) addNeed(p *waiter, n need, b *Basis) {
 	if n.shuns&depleting != 0 {
 		p.wants = max(p.wants, n.amount)
 	}
@@ -268,7 +269,7 @@ func (q *Queue) addNeed(p *place, n need, b *Basis) {
 }
 
 // leave ends a request's place, if it has one.
-func (q *Queue) leave(w waiter) {
+func (q *Queue) leave(w waiterID) {
 	p := q.places[w]
 	if p == nil {
 		return
@@ -301,8 +302,8 @@ func (q *Queue) Dismiss() {
 }
 
 // NoteChange follows each that a request has made.
-func (q *Queue) NoteChange(change *Entry, seq Seq) {
-	if l := q.lineAt(change.Key); l != nil && !change.Deletes() && (!change.isAbsentMark() || readMark(*change).isWritten()) {
+func (q *Queue) NoteChange(change *table.Entry, seq table.Seq) {
+	if l := q.lineAt(change.Key); l != nil && !change.Deletes() && (!change.IsAbsentMark() || table.ReadMark(*change).IsWritten()) {
 		l.made = seq
 	}
 }
@@ -320,11 +321,11 @@ func (q *Queue) Note(tx *Txn) (freedWrites bool) {
 	}
 	switch o := q.orderOf(tx); {
 	case tx.errand == renews:
-		q.renew(tx, o.waiter)
+		q.renew(tx, o.waiterID)
 	case tx.errand == stays, tx.errand == staysBriefly:
 		q.stay(tx, o, tx.needs, tx.errand == staysBriefly)
 	case isDone:
-		q.leave(o.waiter)
+		q.leave(o.waiterID)
 	case !isUnnamed:
 		q.stay(tx, o, tx.needs, !tx.blocked)
 	default:

@@ -1,5 +1,9 @@
 package kv
 
+import (
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
 // Raw is a transaction's view of the entries as they are stored. It passes by the checks that keep commands from
 // damaging marks, pools and saved replies, so it is only for package marks.
 type Raw struct{ *Txn }
@@ -11,13 +15,13 @@ func (r Raw) Basis() *Basis { return &r.basis }
 func (r Raw) Pools() Pools { return Pools(r) }
 
 // Load is Get for the entry as it is stored, and not as it is Shown.
-func (r Raw) Load(key []byte) (Entry, bool) { return r.load(key) }
+func (r Raw) Load(key []byte) (table.Entry, bool) { return r.load(key) }
 
 // Change sets or deletes an entry of any kind.
-func (r Raw) Change(e Entry) { r.change(e) }
+func (r Raw) Change(e table.Entry) { r.change(e) }
 
 // Changed returns the transaction's own change of a key, or nil. It is valid until the next change.
-func (r Raw) Changed(key []byte) *Entry {
+func (r Raw) Changed(key []byte) *table.Entry {
 	if at := r.find(key); at >= 0 {
 		return &r.changes[at]
 	}
@@ -25,7 +29,7 @@ func (r Raw) Changed(key []byte) *Entry {
 }
 
 // Ended reports whether an entry's timer has run out, and advances the horizon if that is needed to say so.
-func (r Raw) Ended(e Entry) bool { return r.ended(e) }
+func (r Raw) Ended(e table.Entry) bool { return r.ended(e) }
 
 // Refuse gives a reason for TakeRefusal.
 func (r Raw) Refuse(why error) { r.refuse(why) }
@@ -46,7 +50,7 @@ func (r Raw) WaitToMark(key []byte, writes bool) {
 }
 
 // WaitForClaims blocks the transaction if any claim of a pool is marked.
-func (r Raw) WaitForClaims(stored Entry) {
+func (r Raw) WaitForClaims(stored table.Entry) {
 	var p pool
 	if p.read(r.Txn, stored); p.isUndecided() {
 		r.block(stored.Key, inPool)

@@ -1,6 +1,10 @@
 package kv
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
 
 // Names is a transaction's view of which keys there are.
 type Names struct {
@@ -10,17 +14,17 @@ type Names struct {
 }
 
 // Scan is Names.Scan for a caller that wants every key.
-func (tx *Txn) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
+func (tx *Txn) Scan(cursor, limit int, visit func(table.Entry)) (next, left int) {
 	return Names{Txn: tx}.Scan(cursor, limit, visit)
 }
 
 // Scan is Table.Scan over the keys that are present, without this transaction's own changes. Keys
 // that have ended count towards the limit; left is what remains of it. The result waits for every
 // write so far. A marked key is visited as it was.
-func (ns Names) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
+func (ns Names) Scan(cursor, limit int, visit func(table.Entry)) (next, left int) {
 	tx := ns.Txn
 	tx.depends, left = tx.basis.Next-1, limit
-	next = tx.basis.Keys.Scan(cursor, limit, func(e Entry) {
+	next = tx.basis.Keys.Scan(cursor, limit, func(e table.Entry) {
 		left--
 		inDoubt := tx.mayComeOrGo(&e)
 		if (inDoubt || tx.basis.holdsBack(e.Expiry)) && ns.Wanted != nil && !ns.Wanted(e.Key) {
@@ -28,8 +32,8 @@ func (ns Names) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
 		}
 		if inDoubt {
 			// Only a written mark is surely as new as its version.
-			since := Seq(1)
-			if e.isMark() && readMark(e).isWritten() {
+			since := table.Seq(1)
+			if e.IsMark() && table.ReadMark(e).IsWritten() {
 				since = e.Version
 			}
 			tx.passedMark = min(cmp.Or(tx.passedMark, since), since)
@@ -43,24 +47,24 @@ func (ns Names) Scan(cursor, limit int, visit func(Entry)) (next, left int) {
 }
 
 // mayComeOrGo reports whether it hangs on an undecided request if the key is present.
-func (tx *Txn) mayComeOrGo(e *Entry) bool {
-	if e.Kind == Plain {
+func (tx *Txn) mayComeOrGo(e *table.Entry) bool {
+	if e.Kind == table.Plain {
 		return false
 	}
 	var p pool
 	if p.readIfFragile(*e) {
-		if p.read(tx, e.unmarked()); p.mayBeAbsent() {
+		if p.read(tx, e.Unmarked()); p.mayBeAbsent() {
 			return true
 		}
 	}
-	if !e.isMark() {
+	if !e.IsMark() {
 		return false
 	}
-	m := readMark(*e)
-	_, was := m.base.Shown()
-	_, willBe := m.intent.Shown()
-	return m.isWritten() && was != willBe || tx.basis.Now.Reaches(m.due())
+	m := table.ReadMark(*e)
+	_, was := m.Base.Shown()
+	_, willBe := m.Intent.Shown()
+	return m.IsWritten() && was != willBe || tx.basis.Now.Reaches(m.Due())
 }
 
 // PassedMark returns a seq no later than that of any mark that a Scan has taken as it was, although its key may have come or gone. It is zero if there is none.
-func (f *findings) PassedMark() Seq { return f.passedMark }
+func (f *findings) PassedMark() table.Seq { return f.passedMark }

@@ -1,6 +1,9 @@
 package kv
 
-import "github.com/brightgate/tutti/internal/protocol/elapsed"
+import (
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
 
 // A script that has been spoiled runs again behind a gate, which holds other writes back. Keys that end would spoil it
 // all the same, so its ensemble's horizon stands still meanwhile, and it takes effect by the clocks of its start. Nobody
@@ -17,7 +20,7 @@ type Standstill struct {
 const longestStandstill elapsed.Time = 250_000
 
 // Holds reports whether the horizon must stay where it is. The Standstill may be nil.
-func (s *Standstill) Holds(now Times) bool {
+func (s *Standstill) Holds(now table.Times) bool {
 	if s == nil || now.Elapsed >= s.until {
 		return false
 	}

@@ -4,40 +4,41 @@ import (
 	"bytes"
 
 	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A pool that OF has made ends with its last claim. An undecided take has voted on how long its pool would last, so
 // nothing may bring that end forward until the take is settled.
 
 // mayStrand reports whether a change ends a claim sooner, while its pool has undecided takes.
-func (ps Pools) mayStrand(old, e Entry) bool {
-	c := readClaim(old)
-	if c.amount == 0 || bytes.Equal(c.pool, readClaim(e).pool) && e.Expiry.Due().Elapsed >= old.Expiry.Due().Elapsed {
+func (ps Pools) mayStrand(old, e table.Entry) bool {
+	c := table.ReadClaim(old)
+	if c.Amount == 0 || bytes.Equal(c.Pool, table.ReadClaim(e).Pool) && e.Expiry.Due().Elapsed >= old.Expiry.Due().Elapsed {
 		return false
 	}
 	var p pool
-	return p.open(ps.Txn, c.pool) && p.taking > 0
+	return p.open(ps.Txn, c.Pool) && p.taking > 0
 }
 
 // outlast blocks the transaction, unless the pool of a claim that has been taken off its sums lasts as long as that would have.
-func (ps Pools) outlast(claim Entry) {
+func (ps Pools) outlast(claim table.Entry) {
 	var p pool
-	if p.open(ps.Txn, readClaim(claim).pool) && p.lastsUntil() < claim.Expiry.Due().Elapsed {
+	if p.open(ps.Txn, table.ReadClaim(claim).Pool) && p.lastsUntil() < claim.Expiry.Due().Elapsed {
 		ps.block(p.key, anyMark)
 	}
 }
 
-// countMarks brings the pools' sums in line with the marks of a new part.
-func (ps Pools) countMarks(marks []mark) {
-	var shortened []Entry
+// CountMarks brings the pools' sums in line with the marks of a new part.
+func (ps Pools) CountMarks(marks []table.Mark) {
+	var shortened []table.Entry
 	for i := range marks {
-		if m := &marks[i]; m.isWritten() && ps.mayStrand(m.base, m.intent) {
-			shortened = append(shortened, m.base)
+		if m := &marks[i]; m.IsWritten() && ps.mayStrand(m.Base, m.Intent) {
+			shortened = append(shortened, m.Base)
 		}
 	}
 	for i := range marks {
-		if m := &marks[i]; m.guards <= 1 && (m.base.Kind == Pooled || m.intent.Kind == Pooled) {
-			ps.recount(m.base, m.entry(ps.basis.Next))
+		if m := &marks[i]; m.Guards <= 1 && (m.Base.Kind == table.Pooled || m.Intent.Kind == table.Pooled) {
+			ps.Recount(m.Base, m.Entry(ps.basis.Next))
 		}
 	}
 	for _, claim := range shortened {
@@ -45,25 +46,25 @@ func (ps Pools) countMarks(marks []mark) {
 	}
 }
 
-// reliedOn returns the timer of the pool from which a counted mark takes, if any. A pool without a firm claim is
+// ReliedOn returns the timer of the pool from which a counted mark takes, if any. A pool without a firm claim is
 // made by the take, or kept by a claim of the same part.
-func (ps Pools) reliedOn(m mark) Timer {
+func (ps Pools) ReliedOn(m table.Mark) table.Timer {
 	var p pool
-	if m.takes() && p.open(ps.Txn, readClaim(m.intent).pool) && p.firm() > 0 && p.lastsUntil() != neverDue {
-		return dueAt(p.lastsUntil())
+	if m.Takes() && p.open(ps.Txn, table.ReadClaim(m.Intent).Pool) && p.firm() > 0 && p.lastsUntil() != neverDue {
+		return table.DueAt(p.lastsUntil())
 	}
 	return 0
 }
 
-// noteTake gives a new version to the pool from which a mark takes, when that is applied. A take that was placed has
+// NoteTake gives a new version to the pool from which a mark takes, when that is applied. A take that was placed has
 // happened at its place, and so before any that has given the pool a higher one.
-func (ps Pools) noteTake(m mark, placed bool) {
+func (ps Pools) NoteTake(m table.Mark, placed bool) {
 	var p pool
-	if !m.takes() || !p.open(ps.Txn, readClaim(m.intent).pool) {
+	if !m.Takes() || !p.open(ps.Txn, table.ReadClaim(m.Intent).Pool) {
 		return
 	}
 	if placed {
-		p.version = max(p.version, m.intent.Version)
+		p.version = max(p.version, m.Intent.Version)
 	} else {
 		p.version = ps.Version()
 	}

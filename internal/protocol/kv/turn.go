@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // This file is a transaction's side of the Queue.
@@ -22,7 +23,7 @@ type queuing struct {
 	keysInLine [][]byte
 	// began and displaces belong to HasOnlyAge.
 	began     elapsed.Time
-	displaces []*place
+	displaces []*waiter
 }
 
 // An errand is what is to become of a request's place. Without one, it has a place exactly if it is blocked.
@@ -80,8 +81,8 @@ func (q *Queue) orderOf(tx *Txn) order {
 	if !tx.isStep {
 		o = order{noRank, tx.Pass.waiter()}
 	}
-	if o.rank == noRank && !q.isEmpty() && q.places[o.waiter] != nil {
-		return q.places[o.waiter].order
+	if o.rank == noRank && !q.isEmpty() && q.places[o.waiterID] != nil {
+		return q.places[o.waiterID].order
 	}
 	for _, p := range tx.displaces {
 		o.rank = min(o.rank, p.rank)
@@ -95,10 +96,10 @@ func (q *Queue) waitsForMarks(tx *Txn) bool {
 		for key := range q.places[tx.Pass.waiter()].shuns {
 			var p pool
 			e, _ := tx.basis.Keys.Get([]byte(key))
-			if e.isPool() {
+			if e.IsPool() {
 				p.readSums(e)
 			}
-			if e.isMark() || p.isUndecided() {
+			if e.IsMark() || p.isUndecided() {
 				return true
 			}
 		}
@@ -138,7 +139,7 @@ type Turn struct{ *Txn }
 // TurnOf says whose the step is, and must come first. The rank is zero if the request has none. Unless told
 // otherwise, the request then leaves its place in the slot.
 func (tx *Txn) TurnOf(request uint64, slot int, rank uint64) Turn {
-	tx.isStep, tx.step = true, order{noRank, waiter{id: request, slot: slot}}
+	tx.isStep, tx.step = true, order{noRank, waiterID{id: request, slot: slot}}
 	if rank != 0 {
 		tx.step.rank = RankAfter(rank - 1)
 	}
@@ -151,12 +152,12 @@ func (t Turn) IsAlone() bool { return t.basis.Queue.isEmpty() }
 // NeedMark tells of a key that the request is to mark. The pool, unless nil, is that from which it takes.
 func (t Turn) NeedMark(key []byte, writes bool, pool []byte) {
 	stored, _ := t.basis.get(key, 0)
-	t.needs = appendNeeds(t.needs, key, writes, pool, readClaim(stored.unmarked()).pool)
+	t.needs = appendNeeds(t.needs, key, writes, pool, table.ReadClaim(stored.Unmarked()).Pool)
 }
 
 // NeedPart is NeedMark for each key of a part.
 func (t Turn) NeedPart(id []byte) {
-	if part, exists := t.basis.Keys.Get(hiddenName(partForm, id)); exists {
+	if part, exists := t.basis.Keys.Get(table.HiddenName(table.PartForm, id)); exists {
 		t.needs = append(t.needs, needsOfPart(part, t.basis.Keys)...)
 	}
 }
@@ -209,7 +210,7 @@ func (t Turn) Leave() { t.errand = leaves }
 
 // Renew says that the request's coordinator still runs. That keeps its place, and the part with that id, if they exist.
 func (t Turn) Renew(id []byte) (hasPart bool) {
-	part, exists := t.basis.Keys.Get(hiddenName(partForm, id))
+	part, exists := t.basis.Keys.Get(table.HiddenName(table.PartForm, id))
 	if t.errand = renews; exists {
 		t.needs = append(t.needs, need{key: part.Key})
 	}

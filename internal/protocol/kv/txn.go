@@ -1,24 +1,24 @@
+// Package kv runs transactions on an ensemble's table: on strings, pools and saved replies.
 package kv
 
 import (
 	"bytes"
 	"fmt"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Basis is what a leader lends to a transaction.
 type Basis struct {
 	// Keys includes writes that are not committed yet.
-	Keys *Table
+	Keys *table.Table
 	// Erasures dates the absence of keys.
-	Erasures *Erasures
+	Erasures *table.Erasures
 	Deletes  *Deletes
 	// LastResize is at or after the last write that Resizes any pool, or zero if that is not known.
-	LastResize Seq
+	LastResize table.Seq
 	// Epoch is the number of the leader's epoch.
 	Epoch uint64
 	// Generation is the ensemble's. A write of an earlier one may be missing.
@@ -33,15 +33,15 @@ type Basis struct {
 	ErasuresSettled bool
 	// Replaced, unless empty, is what every uncommitted write replaced, oldest first. The
 	// transaction then sees the committed state, and its changes must not be applied.
-	Replaced []Entry
+	Replaced []table.Entry
 	// Next is the seq that the transaction's write will get.
-	Next Seq
+	Next table.Seq
 	// Committed is the last seq that is.
-	Committed Seq
+	Committed table.Seq
 	// Now is what the leader's clocks show.
-	Now Times
+	Now table.Times
 	// Horizon is the one in Keys, and CommittedHorizon the last that is committed.
-	Horizon, CommittedHorizon *Horizon
+	Horizon, CommittedHorizon *table.Horizon
 	Standstill                *Standstill
 	// Queue is nil unless the keys have lately had marks.
 	Queue *Queue
@@ -49,35 +49,15 @@ type Basis struct {
 	Audience Audience
 }
 
-func (b *Basis) get(key []byte, hash uint64) (e Entry, stored bool) {
+func (b *Basis) get(key []byte, hash uint64) (e table.Entry, stored bool) {
 	stored = b.read(key, hash, &e)
 	return e, stored
 }
 
 // read is get in place, which spares copying the entry.
-func (b *Basis) read(key []byte, hash uint64, into *Entry) bool {
+func (b *Basis) read(key []byte, hash uint64, into *table.Entry) bool {
 	return b.Keys.Read(key, hash, b.Replaced, into)
 }
-
-// Read is Get in place, for the table as it was before some writes, which replaced the given entries, oldest first. The hash may be zero.
-func (t *Table) Read(key []byte, hash uint64, replaced []Entry, into *Entry) bool {
-	for i := range replaced {
-		if old := &replaced[i]; (hash == old.hash || hash == 0 || old.hash == 0) && bytes.Equal(old.Key, key) {
-			*into = *old
-			into.hash = 0
-			return !old.Deletes()
-		}
-	}
-	return t.get(key, hash, into)
-}
-
-// Erasures remembers the seq of the last delete in each of a few classes of keys. With no
-// tombstones, this is how a leader knows that a key's absence is not committed yet.
-type Erasures [64]Seq
-
-// Of returns the seq at or after the last delete of key. The classes need no secret: there
-// are so few that keys share one all the time.
-func (e *Erasures) Of(key []byte) *Seq { return &e[xxh3.Hash(key)%uint64(len(e))] }
 
 // Txn collects what an Op reads and writes. It changes nothing itself: the leader applies
 // its changes as one write, and shows its result once everything it read is committed.
@@ -92,21 +72,21 @@ type Txn struct {
 	// Pass is that of the op's client, and outlasts Begin as well.
 	Pass Pass
 	// Hints spares hashing the keys that it has again, and outlasts Begin too. They must be from the table's Hasher.
-	Hints []Hint
+	Hints []table.Hint
 
 	basis   Basis
-	changes []Entry
+	changes []table.Entry
 	findings
 }
 
 // findings is the part of a Txn that Begin zeroes.
 type findings struct {
 	index           map[string]int // of changes, once there are too many to search
-	depends         Seq
+	depends         table.Seq
 	needsWall       bool
 	advances        bool
 	readsEverything bool
-	passedMark      Seq
+	passedMark      table.Seq
 	// showedClock is set if the result may tell when the transaction began.
 	showedClock bool
 	// madeRecords is set once a change has been of another kind than Plain.
@@ -140,21 +120,21 @@ func (tx *Txn) Begin(b Basis) {
 
 // Get returns a key's entry, as this transaction has left it so far. A key whose time is up is
 // absent. The entry's slices stay valid for ever.
-func (tx *Txn) Get(key []byte) (e Entry, present bool) {
-	if present = tx.read(key, &e); e.Kind != Plain {
+func (tx *Txn) Get(key []byte) (e table.Entry, present bool) {
+	if present = tx.read(key, &e); e.Kind != table.Plain {
 		return tx.show(e, true)
 	}
 	return e, present
 }
 
 // load is Get for the entry as it is stored, and not as it is Shown.
-func (tx *Txn) load(key []byte) (e Entry, present bool) {
+func (tx *Txn) load(key []byte) (e table.Entry, present bool) {
 	present = tx.read(key, &e)
 	return e, present
 }
 
 // read is load into an entry that is zero.
-func (tx *Txn) read(key []byte, e *Entry) (present bool) {
+func (tx *Txn) read(key []byte, e *table.Entry) (present bool) {
 	if i := tx.find(key); i >= 0 {
 		tx.noteVersion()
 		*e = tx.changes[i]
@@ -167,27 +147,27 @@ func (tx *Txn) read(key []byte, e *Entry) (present bool) {
 	if q := tx.basis.Queue; !q.isEmpty() {
 		q.noteUse(tx, key)
 	}
-	if present = tx.basis.read(key, hashAmong(tx.Hints, key), e); present {
+	if present = tx.basis.read(key, table.HashAmong(tx.Hints, key), e); present {
 		tx.depends = max(tx.depends, e.Version)
 		present = e.Expiry == 0 || tx.surelyRuns(e.Expiry) || !tx.ended(*e)
 	} else if !tx.basis.Settled && !tx.basis.ErasuresSettled && len(tx.basis.Replaced) == 0 {
 		tx.depends = max(tx.depends, *tx.basis.Erasures.Of(key))
 	}
 	if !present {
-		*e = Entry{}
+		*e = table.Entry{}
 	}
 	return present
 }
 
 // surelyRuns is a quick way to know that most timers have not ended.
-func (tx *Txn) surelyRuns(t Timer) bool {
+func (tx *Txn) surelyRuns(t table.Timer) bool {
 	b := &tx.basis
-	return t.IsDuration() && b.Horizon == b.CommittedHorizon && t.surelyRuns(b.Now, b.Horizon)
+	return t.IsDuration() && b.Horizon == b.CommittedHorizon && t.SurelyRuns(b.Now, b.Horizon)
 }
 
 // ended reports whether the timer of a stored key has run out. Nobody may see that before a
 // horizon that says so is committed, or the next leader could show the key again.
-func (tx *Txn) ended(e Entry) bool {
+func (tx *Txn) ended(e table.Entry) bool {
 	b := &tx.basis
 	switch {
 	case b.CommittedHorizon.Ends(e):
@@ -219,20 +199,20 @@ func (tx *Txn) advance() {
 
 // Stamp returns a number that differs between two transactions if the key was written
 // between them, even if it is absent in both. For an absent key it may also differ needlessly.
-func (tx *Txn) Stamp(key []byte) Seq { return tx.stamp(key, nil) }
+func (tx *Txn) Stamp(key []byte) table.Seq { return tx.stamp(key, nil) }
 
 // stamp is Stamp. The key's line, unless nil, leaves out guards, and the deletes of other keys.
-func (tx *Txn) stamp(key []byte, l *line) Seq {
-	if e, ok := tx.Get(key); e.Kind == Pooled {
+func (tx *Txn) stamp(key []byte, l *line) table.Seq {
+	if e, ok := tx.Get(key); e.Kind == table.Pooled {
 		return Pools{tx}.stamp(e)
 	} else if ok {
 		return e.Version
 	}
 	// A key that has ended is deleted now, or the sweep that deletes it would change its stamp.
 	const absent = absentStamp
-	if e, stored := tx.basis.get(key, hashAmong(tx.Hints, key)); stored && tx.find(key) < 0 {
+	if e, stored := tx.basis.get(key, table.HashAmong(tx.Hints, key)); stored && tx.find(key) < 0 {
 		if e.Expiry != 0 {
-			tx.change(Entry{Key: key})
+			tx.change(table.Entry{Key: key})
 		} else if l == nil {
 			return absent | e.Version // It is a mark, which may have taken the place of such a key.
 		}
@@ -249,8 +229,8 @@ func (tx *Txn) stamp(key []byte, l *line) Seq {
 }
 
 // Set writes a key. The slices must stay unchanged until the request finishes.
-func (tx *Txn) Set(key, value []byte, expiry Timer) {
-	if e := (Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: expiry}); tx.mayMeetRecords() {
+func (tx *Txn) Set(key, value []byte, expiry table.Timer) {
+	if e := (table.Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: expiry}); tx.mayMeetRecords() {
 		tx.write(e)
 	} else {
 		tx.change(e)
@@ -258,8 +238,8 @@ func (tx *Txn) Set(key, value []byte, expiry Timer) {
 }
 
 // Replace is Set with the timer of old, which is what Get returned for the key.
-func (tx *Txn) Replace(key, value []byte, old Entry) {
-	if old.Kind != Plain && !bytes.Equal(key, old.Key) {
+func (tx *Txn) Replace(key, value []byte, old table.Entry) {
+	if old.Kind != table.Plain && !bytes.Equal(key, old.Key) {
 		tx.refusal = errUnmovable
 	}
 	tx.Set(key, value, old.Expiry)
@@ -271,13 +251,16 @@ func (tx *Txn) Epoch() uint64 { return tx.basis.Epoch }
 // Delete removes a key, and reports whether it was there.
 func (tx *Txn) Delete(key []byte) bool {
 	e, ok := tx.Get(key)
-	if ok && (e.Kind != Plain || tx.mayMeetRecords()) {
-		tx.write(Entry{Key: key})
+	if ok && (e.Kind != table.Plain || tx.mayMeetRecords()) {
+		tx.write(table.Entry{Key: key})
 	} else if ok {
-		tx.change(Entry{Key: key})
+		tx.change(table.Entry{Key: key})
 	}
 	return ok
 }
+
+// MaxWorkBytes bounds the bytes of values that one transaction copies or searches.
+const MaxWorkBytes = 16 << 20
 
 // Spend counts bytes that are about to be copied or searched, and reports whether the transaction is
 // still within its limit, which is at most MaxWorkBytes.
@@ -326,23 +309,23 @@ func (tx *Txn) Discard() {
 }
 
 // Version returns the version that the keys set by this transaction will have.
-func (tx *Txn) Version() Seq {
+func (tx *Txn) Version() table.Seq {
 	tx.noteVersion()
 	return tx.basis.Next
 }
 
 // Now returns the time of day. Call it only when the result matters: on a node that does not
 // know the time it returns zero, and the run is thrown away.
-func (tx *Txn) Now() Wall {
+func (tx *Txn) Now() table.Wall {
 	tx.needsWall, tx.showedClock = true, true
 	return tx.basis.Now.Wall
 }
 
 // Changes returns the transaction's write, at most one change for each key.
-func (tx *Txn) Changes() []Entry { return tx.changes }
+func (tx *Txn) Changes() []table.Entry { return tx.changes }
 
 // Depends returns the seq that must be committed before the result may be shown.
-func (tx *Txn) Depends() Seq { return tx.depends }
+func (tx *Txn) Depends() table.Seq { return tx.depends }
 
 // Advances reports whether the transaction's write advances the horizon.
 func (tx *Txn) Advances() bool { return tx.advances }
@@ -368,8 +351,8 @@ func (tx *Txn) find(key []byte) int {
 	return -1
 }
 
-func (tx *Txn) change(e Entry) {
-	if e.Kind == Plain {
+func (tx *Txn) change(e table.Entry) {
+	if e.Kind == table.Plain {
 		tx.bytesSet += len(e.Value)
 	} else {
 		owed := costOfRecord(len(e.Value)) - tx.prepaid
@@ -389,4 +372,13 @@ func (tx *Txn) change(e Entry) {
 			tx.index[string(tx.changes[i].Key)] = i
 		}
 	}
+}
+
+// Audience is an ensemble's subscribers.
+type Audience interface {
+	// Watches reports whether any of them follows a key. Only progress rests on its answer.
+	Watches(key []byte) bool
+	// Settles is told the fate of a part, which the changes do not show if its keys have ended. The write may yet be dropped.
+	// It reports whether they have seen the part placed. Any other counts as if it had not been.
+	Settles(part []byte, committed bool) (placed bool)
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // commit does a leader's part.
@@ -21,8 +23,8 @@ func commit(b *Basis, tx *Txn) {
 	b.CommittedHorizon = b.Horizon
 }
 
-func newBasis(entries ...Entry) Basis {
-	b := Basis{Keys: new(Table), Erasures: new(Erasures), Next: 100, Now: Times{Wall: 1}}
+func newBasis(entries ...table.Entry) Basis {
+	b := Basis{Keys: new(table.Table), Erasures: new(table.Erasures), Next: 100, Now: table.Times{Wall: 1}}
 	for _, e := range entries {
 		b.Keys.Apply(e)
 	}
@@ -33,8 +35,8 @@ func TestTransactionsMatchAMap(t *testing.T) {
 	const keys = 3 * searchLimit
 	rapid.Check(t, func(t *rapid.T) {
 		var tx Txn
-		b, want, written := newBasis(), map[int]string{}, map[int]Seq{}
-		stamps := func() (all [keys]Seq) {
+		b, want, written := newBasis(), map[int]string{}, map[int]table.Seq{}
+		stamps := func() (all [keys]table.Seq) {
 			for n := range all {
 				tx.Begin(b)
 				if all[n] = tx.Stamp(nameOf(n)); tx.Depends() < written[n] || tx.Depends() >= b.Next {
@@ -81,15 +83,15 @@ func TestTransactionsMatchAMap(t *testing.T) {
 
 // A hint spares hashing its own key, and must not be taken for any other.
 func TestHintsChangeNoAnswer(t *testing.T) {
-	hasher := NewHasher([32]byte{1})
-	keys, stored := NewTable(hasher), map[string]Entry{}
+	hasher := table.NewHasher([32]byte{1})
+	keys, stored := table.NewTable(hasher), map[string]table.Entry{}
 	for n := range 4 {
-		stored[string(nameOf(n))] = Entry{Key: nameOf(n), Value: []byte{byte(n)}, Version: Seq(n + 1)}
+		stored[string(nameOf(n))] = table.Entry{Key: nameOf(n), Value: []byte{byte(n)}, Version: table.Seq(n + 1)}
 		keys.Apply(stored[string(nameOf(n))])
 	}
-	change := Entry{Key: nameOf(3)}
+	change := table.Entry{Key: nameOf(3)}
 	names := []byte("123456789")
-	tx := Txn{Hints: []Hint{hasher.Hint(0, names[:2], false), hasher.Hint(0, names[:1], false), hasher.Hint(0, names[8:], false)}}
+	tx := Txn{Hints: []table.Hint{hasher.Hint(0, names[:2], false), hasher.Hint(0, names[:1], false), hasher.Hint(0, names[8:], false)}}
 	tx.Begin(Basis{Keys: &keys, Settled: true})
 	for n := range 10 {
 		want, present := stored[string(nameOf(n))]
@@ -97,7 +99,7 @@ func TestHintsChangeNoAnswer(t *testing.T) {
 			t.Errorf("key %d is %+v, want %+v", n, got, want)
 		}
 	}
-	var old Entry
+	var old table.Entry
 	if keys.Before(&change, &old); !old.Equal(stored["3"]) {
 		t.Errorf("the change would replace %+v", old)
 	}

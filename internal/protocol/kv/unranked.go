@@ -15,10 +15,10 @@ func (t Turn) HasOnlyAge(age time.Duration) (isOldest bool) {
 	q := t.basis.Queue
 	// Without a head start, each leader would order requests that began together by their time on the way.
 	t.began = (t.basis.Now.Elapsed - elapsed.Time(age.Microseconds()) - elapsed.Time(t.step.id%32_000)) | 1
-	if !q.isEmpty() && q.places[t.step.waiter] != nil {
+	if !q.isEmpty() && q.places[t.step.waiterID] != nil {
 		return true
 	}
-	var younger []*place
+	var younger []*waiter
 	for _, n := range t.needs {
 		if l := q.lineAt(n.key); l != nil {
 			for _, p := range l.shunning[0] {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // upkeep keeps a Queue from waiting for those who cannot or will not use their turn. It never changes the order of the others.
@@ -31,7 +32,7 @@ const (
 
 // Review ends the places of requests that have not asked for so long, counted from when the writes that might have held
 // up their answers were committed. It is given the entries of all the parts that are overdue.
-func (q *Queue) Review(now mono.Time, patience time.Duration, committed Seq, keys *Table, overdue []Entry) {
+func (q *Queue) Review(now mono.Time, patience time.Duration, committed table.Seq, keys *table.Table, overdue []table.Entry) {
 	q.stuck, q.renewed = nil, nil
 	for _, part := range overdue {
 		for _, n := range needsOfPart(part, keys) {
@@ -64,8 +65,8 @@ func (q *Queue) Review(now mono.Time, patience time.Duration, committed Seq, key
 func (q *Queue) idleReaderIsAhead(grace time.Duration) bool {
 	for _, l := range q.lines {
 		all := l.shunning[0]
-		at := slices.IndexFunc(all, func(p *place) bool { return p.onlyReads && p.age >= p.excusedUntil })
-		if at >= 0 && slices.ContainsFunc(all[at:], func(p *place) bool { return !p.onlyReads && p.age > grace }) {
+		at := slices.IndexFunc(all, func(p *waiter) bool { return p.onlyReads && p.age >= p.excusedUntil })
+		if at >= 0 && slices.ContainsFunc(all[at:], func(p *waiter) bool { return !p.onlyReads && p.age > grace }) {
 			return true
 		}
 	}
@@ -78,7 +79,7 @@ func (q *Queue) stalls(tx *Txn, needs []need) bool {
 	return q != nil && (tx.Pass.OnlyReads && q.readersRest || len(q.stuck) > 0 && slices.ContainsFunc(needs, isStuck))
 }
 
-func (q *Queue) renew(tx *Txn, w waiter) {
+func (q *Queue) renew(tx *Txn, w waiterID) {
 	if p := q.places[w]; p != nil {
 		p.askedAt, p.lapses = tx.basis.Next-1, 0
 	}
@@ -97,15 +98,15 @@ func (q *Queue) IsRenewed(name []byte) bool { return q.renewed[string(name)] }
 func (q *Queue) IsOver() bool { return q.isEmpty() && q.readersOwe == 0 }
 
 // needsOfPart returns those of the marks that a part's entry lists.
-func needsOfPart(part Entry, keys *Table) (needs []need) {
-	for _, key := range keysOfPart(part) {
+func needsOfPart(part table.Entry, keys *table.Table) (needs []need) {
+	for _, key := range table.KeysOfPart(part) {
 		marked, _ := keys.Get(key)
-		m := readMark(marked)
+		m := table.ReadMark(marked)
 		var takesFrom []byte
-		if m.takes() {
-			takesFrom = readClaim(m.intent).pool
+		if m.Takes() {
+			takesFrom = table.ReadClaim(m.Intent).Pool
 		}
-		needs = appendNeeds(needs, key, m.isWritten(), takesFrom, readClaim(m.base).pool)
+		needs = appendNeeds(needs, key, m.IsWritten(), takesFrom, table.ReadClaim(m.Base).Pool)
 	}
 	return needs
 }

@@ -2,15 +2,15 @@ package meta
 
 import (
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A root that is founded again cannot know all that the last one decided, nor who has heard of that. So it begins
 // an era by publishing every record afresh, and nothing from before is believed any more.
 
 // FirstRevision returns the revision at which an era begins.
-func FirstRevision(era quorum.Era) Revision { return Revision(kv.FirstSeq(uint32(era))) }
+func FirstRevision(era quorum.Era) Revision { return Revision(table.FirstSeq(uint32(era))) }
 
 // Reissue returns a copy of a record, as of another revision.
 func Reissue(rec Record, at Revision) Record {

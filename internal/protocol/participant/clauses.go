@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Do runs a request whose keys are all in one slot.
@@ -87,7 +88,7 @@ func holds(tx *kv.Txn, c *basket.Clause) bool {
 	switch c.Verb {
 	case basket.IfVersion:
 		e, _ := tx.Get(c.Key)
-		return e.Version == kv.Seq(c.Number)
+		return e.Version == table.Seq(c.Number)
 	case basket.IfEqual:
 		e, present := tx.Get(c.Key)
 		return present && bytes.Equal(e.Value, c.Value)
@@ -96,7 +97,7 @@ func holds(tx *kv.Txn, c *basket.Clause) bool {
 }
 
 func apply(tx *kv.Txn, c *basket.Clause, result *basket.Result) (ok bool) {
-	var old kv.Entry
+	var old table.Entry
 	switch c.Verb {
 	case basket.IfVersion, basket.IfEqual:
 		return true
@@ -134,7 +135,7 @@ func find(tx *kv.Txn, c *basket.Clause) basket.Found {
 }
 
 // Timer returns the one that a clause gives its key.
-func Timer(tx *kv.Txn, c *basket.Clause) kv.Timer {
+func Timer(tx *kv.Txn, c *basket.Clause) table.Timer {
 	if c.Microseconds == 0 {
 		return 0
 	}

@@ -3,7 +3,7 @@ package participant
 import (
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A dating follows a saved result. The request's writes may be in other ensembles, so it says which losses of data came before them.
@@ -31,7 +31,7 @@ func (d dating) outdated(named, heard uint32) bool {
 }
 
 // CarryLoss returns an entry of a backup as it is to be restored, given the last loss of the backup's cluster.
-func CarryLoss(e kv.Entry, lastLoss uint32) kv.Entry {
+func CarryLoss(e table.Entry, lastLoss uint32) table.Entry {
 	of, reply, isReply := e.SavedReply()
 	if !isReply || of[0] != Domain {
 		return e

@@ -6,7 +6,9 @@ import (
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A Message is how ensembles settle a part whose coordinator has gone. It is a kv.Op for the ensemble that gets it,
@@ -36,11 +38,11 @@ const (
 )
 
 // Overdue returns the messages for a committed entry that IsUnsettled, and has been for too long.
-func Overdue(e kv.Entry) (messages []Message) {
+func Overdue(e table.Entry) (messages []Message) {
 	if note, isPart := e.PartNote(); isPart {
 		r := codec.NewReader(note)
 		p := basket.ReadPart(&r)
-		return []Message{{Kind: Ask, Part: basket.Part{Attempt: p.Attempt, Place: p.Place}}}
+		return []Message{{Kind: Ask, Part: basket.Part{Attempt: p.Attempt, PartID: p.PartID}}}
 	}
 	for _, p := range CommittedParts(e) {
 		messages = append(messages, Message{Kind: Apply, Part: p})
@@ -49,12 +51,12 @@ func Overdue(e kv.Entry) (messages []Message) {
 }
 
 // CommittedParts returns the parts that a commit's entry lists, and none for any other entry.
-func CommittedParts(e kv.Entry) (parts []basket.Part) {
+func CommittedParts(e table.Entry) (parts []basket.Part) {
 	if note, isCommit := e.CommitNote(); isCommit {
 		r := codec.NewReader(note)
 		commit := basket.ReadCommit(&r)
 		for _, place := range commit.Places {
-			parts = append(parts, basket.Part{Attempt: commit.Attempt, Place: place, With: commit.Numbers()})
+			parts = append(parts, basket.Part{Attempt: commit.Attempt, PartID: place, With: commit.Numbers()})
 		}
 	}
 	return parts
@@ -78,17 +80,17 @@ func (m *Message) Run(tx *kv.Txn) {
 		}
 		return
 	}
-	decisions, id, ticket := kv.DecisionsOf(tx), m.Part.ID[:], ticketOf(m.Part.Attempt)
+	decisions, id, ticket := marks.DecisionsOf(tx), m.Part.ID[:], ticketOf(m.Part.Attempt)
 	fate, note := decisions.Fate(id, ticket)
 	r := codec.NewReader(note)
 	commit := basket.ReadCommit(&r)
-	switch listed := slices.Index(commit.Places, m.Part.Place); {
-	case fate == kv.Lost:
+	switch listed := slices.Index(commit.Places, m.Part.PartID); {
+	case fate == marks.Lost:
 		// The request may have been acknowledged, or refused. Its marks stay until there is a Verdict.
 	case m.Kind == Ask && listed >= 0:
 		m.answer, m.Part.With = Apply, commit.Numbers()
 	case m.Kind == Ask:
-		if m.answer = Release; fate == kv.Open {
+		if m.answer = Release; fate == marks.Open {
 			decisions.Abort(id, ticket)
 		}
 	case listed >= 0 && len(commit.Places) == 1:

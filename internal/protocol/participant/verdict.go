@@ -9,10 +9,12 @@ import (
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-// A Doubt is what is left of an attempt whose home has given up its data.
-type Doubt struct {
+// An Orphan is what is left of an attempt whose home has given up its data.
+type Orphan struct {
 	// Commit has the places that are still marked.
 	basket.Commit
 	Changes []Change
@@ -28,14 +30,14 @@ type Change struct {
 }
 
 // AttemptOf returns that of an entry which IsUnsettled.
-func AttemptOf(e kv.Entry) basket.Attempt { return commitOf(e).Attempt }
+func AttemptOf(e table.Entry) basket.Attempt { return commitOf(e).Attempt }
 
 // commitOf returns the attempt of such an entry, with its place if it is a part.
-func commitOf(e kv.Entry) basket.Commit {
+func commitOf(e table.Entry) basket.Commit {
 	if note, isPart := e.PartNote(); isPart {
 		r := codec.NewReader(note)
 		p := basket.ReadPart(&r)
-		return basket.Commit{Attempt: p.Attempt, Places: []basket.Place{p.Place}}
+		return basket.Commit{Attempt: p.Attempt, Places: []basket.PartID{p.PartID}}
 	}
 	note, _ := e.CommitNote()
 	r := codec.NewReader(note)
@@ -43,18 +45,18 @@ func commitOf(e kv.Entry) basket.Commit {
 }
 
 // DoubtOf describes such an entry of a table.
-func DoubtOf(e kv.Entry, keys *kv.Table) Doubt {
-	d := Doubt{Commit: commitOf(e)}
+func DoubtOf(e table.Entry, keys *table.Table) Orphan {
+	d := Orphan{Commit: commitOf(e)}
 	if d.CommitSurvives = len(d.Places) == 0; d.CommitSurvives {
 		return d
 	}
-	for _, intent := range kv.IntentsOf(e, keys) {
+	for _, intent := range marks.IntentsOf(e, keys) {
 		d.Changes = append(d.Changes, Change{strconv.Quote(string(intent.Old.Key)), excerpt(intent.Old), excerpt(intent.New), timerChange(intent)})
 	}
 	return d
 }
 
-func excerpt(e kv.Entry) string {
+func excerpt(e table.Entry) string {
 	const longest = 100
 	switch {
 	case e.Deletes():
@@ -65,7 +67,7 @@ func excerpt(e kv.Entry) string {
 	return strconv.Quote(string(e.Value))
 }
 
-func timerChange(intent kv.Intent) string {
+func timerChange(intent marks.Intent) string {
 	from, to := intent.Old.Expiry, intent.New.Expiry
 	switch {
 	case intent.New.Deletes() || from == 0 && to == 0:
@@ -79,27 +81,27 @@ func timerChange(intent kv.Intent) string {
 	return describeTimer(from) + " -> " + describeTimer(to)
 }
 
-func describeTimer(t kv.Timer) string {
+func describeTimer(t table.Timer) string {
 	switch {
 	case t == 0:
 		return "no timer"
 	case t.IsDuration():
 		return "a timer"
 	}
-	return fmt.Sprintf("a timer until PXAT %d", t.EndsAt(kv.Times{})/1000)
+	return fmt.Sprintf("a timer until PXAT %d", t.EndsAt(table.Times{})/1000)
 }
 
 // Gather joins the doubts that are of one attempt, and orders them by id.
-func Gather(doubts []Doubt) (joined []Doubt) {
-	slices.SortStableFunc(doubts, func(a, b Doubt) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+func Gather(doubts []Orphan) (joined []Orphan) {
+	slices.SortStableFunc(doubts, func(a, b Orphan) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	for _, d := range doubts {
 		if len(joined) == 0 || joined[len(joined)-1].ID != d.ID {
-			joined = append(joined, Doubt{Commit: basket.Commit{Attempt: d.Attempt}})
+			joined = append(joined, Orphan{Commit: basket.Commit{Attempt: d.Attempt}})
 		}
 		whole := &joined[len(joined)-1]
 		for _, place := range d.Places {
 			// Two parts share a slot only if they change nothing.
-			if !slices.ContainsFunc(whole.Places, func(p basket.Place) bool { return p.Slot == place.Slot }) {
+			if !slices.ContainsFunc(whole.Places, func(p basket.PartID) bool { return p.Slot == place.Slot }) {
 				whole.Places = append(whole.Places, place)
 			}
 		}
@@ -120,11 +122,11 @@ type Verdict struct {
 // Run implements kv.Op.
 func (v *Verdict) Run(tx *kv.Txn) {
 	tx.Urge(kv.Settling)
-	decisions := kv.DecisionsOf(tx)
+	decisions := marks.DecisionsOf(tx)
 	fate, _ := decisions.Fate(v.ID[:], ticketOf(v.Attempt))
-	v.Contradicted = fate != kv.Lost && v.Apply != (fate == kv.Committed)
+	v.Contradicted = fate != marks.Lost && v.Apply != (fate == marks.Committed)
 	switch {
-	case fate != kv.Lost:
+	case fate != marks.Lost:
 	case !v.Apply:
 		decisions.Dismiss(v.ID[:])
 	case len(v.Places) == 0:

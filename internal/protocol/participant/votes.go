@@ -4,6 +4,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
 )
 
 // This file answers the steps of a basket.Coordinator that have clauses. None waits for marks: replies come in order, so
@@ -38,7 +39,7 @@ func Check(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 	}
 	result := rehearse(tx, clauses)
 	if result.Applied() && b.errand != basket.NoErrand {
-		kv.PartsOf(tx).TryMark(before, p.Name(), keysOf(nil, clauses))
+		marks.PartsOf(tx).TryMark(before, p.Name(), keysOf(nil, clauses))
 	}
 	if tx.RollBack(before); !result.Applied() && !tx.Blocked() {
 		return basket.Vote{Result: basket.Result{Failed: result.Failed, Error: result.Error}}
@@ -60,9 +61,9 @@ func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 	isBehind := passes && b.position().Ahead > 0
 	if passes && !isBehind {
 		var note [64]byte
-		stored, keys := basket.Part{Attempt: p.Attempt, Place: p.Place}, keysOf(make([][]byte, 0, 16), clauses)
-		vote.Lasts = kv.PartsOf(tx).Mark(before, p.Name(), stored.Append(note[:0]), keys, p.Age.Microseconds())
-		if !tx.Blocked() && (kv.PartsOf(tx)).WritesWatched(keys) {
+		stored, keys := basket.Part{Attempt: p.Attempt, PartID: p.PartID}, keysOf(make([][]byte, 0, 16), clauses)
+		vote.Lasts = marks.PartsOf(tx).Mark(before, p.Name(), stored.Append(note[:0]), keys, p.Age.Microseconds())
+		if !tx.Blocked() && (marks.PartsOf(tx)).WritesWatched(keys) {
 			vote.AskForPlace(b.SyncTime())
 		}
 	}
@@ -168,7 +169,7 @@ func reserve(tx *kv.Txn, clauses []basket.Clause) basket.Result {
 	if _, present := tx.Get(clauses[0].Key); present || len(clauses) > 1 || clauses[0].Verb != basket.Delete {
 		return basket.Result{Failed: 1}
 	}
-	kv.PartsOf(tx).Reserve(clauses[0].Key)
+	marks.PartsOf(tx).Reserve(clauses[0].Key)
 	return basket.Result{}
 }
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Request asks a source which of some buckets differ.
@@ -14,15 +14,15 @@ type Request struct {
 	// ID is never zero.
 	ID uint64
 	// Since, unless zero, is a seq up to which the receiver probably has the source's writes.
-	Since     kv.Seq
+	Since     table.Seq
 	Questions []Question
 }
 
 // Question is one of the receiver's buckets.
 type Question struct {
-	Bucket kv.Bucket
+	Bucket table.Bucket
 	// Digest is zero if the bucket is empty, or is to be copied in any case.
-	Digest kv.Digest
+	Digest table.Digest
 	// Copy asks for the source's entries, if the bucket differs.
 	Copy bool
 }
@@ -42,9 +42,9 @@ type Difference struct {
 	// Copied says that Entries and Kept are all that the source has in the bucket. It is false if the question
 	// did not ask for them, or if they would not fit in a Reply.
 	Copied  bool
-	Entries []kv.Entry
+	Entries []table.Entry
 	// Kept stands for the entries that the receiver should have already, in rising order. It is empty unless the Request has a Since.
-	Kept []kv.Tag
+	Kept []table.Tag
 }
 
 // Size returns the number of entries in a Reply, and about how many bytes it takes.
@@ -80,7 +80,7 @@ func (s Summary) Append(b []byte) []byte {
 
 // ReadSummary decodes what Summary.Append wrote.
 func ReadSummary(r *codec.Reader) Summary {
-	return Summary{Digest: kv.Digest(r.Fixed()), Keys: r.UintUpTo(math.MaxInt32), Bytes: r.UintUpTo(math.MaxInt / 4)}
+	return Summary{Digest: table.Digest(r.Fixed()), Keys: r.UintUpTo(math.MaxInt32), Bytes: r.UintUpTo(math.MaxInt / 4)}
 }
 
 // Append encodes q.
@@ -98,11 +98,11 @@ func (q *Request) Append(b []byte) []byte {
 
 // ReadRequest decodes what Request.Append wrote.
 func ReadRequest(r *codec.Reader) Request {
-	q := Request{ID: r.Uint(), Since: kv.Seq(r.Uint())}
+	q := Request{ID: r.Uint(), Since: table.Seq(r.Uint())}
 	for n := r.Count(questionBytes); n > 0 && r.Err() == nil; n-- {
-		depth := kv.Depth(r.UintUpTo(int(kv.FinestDepth)))
-		bucket := kv.Bucket{Depth: depth, Index: r.UintUpTo(depth.Buckets() - 1)}
-		q.Questions = append(q.Questions, Question{Bucket: bucket, Digest: kv.Digest(r.Fixed()), Copy: r.Bool()})
+		depth := table.Depth(r.UintUpTo(int(table.FinestDepth)))
+		bucket := table.Bucket{Depth: depth, Index: r.UintUpTo(depth.Buckets() - 1)}
+		q.Questions = append(q.Questions, Question{Bucket: bucket, Digest: table.Digest(r.Fixed()), Copy: r.Bool()})
 	}
 	return q
 }
@@ -134,16 +134,16 @@ func ReadReply(r *codec.Reader) Reply {
 		d := Difference{Question: r.UintUpTo(math.MaxInt32), Copied: r.Bool()}
 		r.Require(d.Question < reply.Answered)
 		count := r.Count(entryBytes)
-		d.Entries = make([]kv.Entry, 0, min(count, DefaultLimits.Keys))
+		d.Entries = make([]table.Entry, 0, min(count, DefaultLimits.Keys))
 		for ; count > 0 && r.Err() == nil; count-- {
-			e := kv.ReadEntry(r)
+			e := table.ReadEntry(r)
 			r.Require(!e.Deletes() && e.Fits())
 			d.Entries = append(d.Entries, e)
 		}
 		tags := r.Bytes()
 		r.Require(len(tags)%tagBytes == 0)
 		for d.Kept = slices.Grow(d.Kept, len(tags)/tagBytes); len(tags) >= tagBytes; tags = tags[tagBytes:] {
-			d.Kept = append(d.Kept, kv.Tag(binary.LittleEndian.Uint32(tags)))
+			d.Kept = append(d.Kept, table.Tag(binary.LittleEndian.Uint32(tags)))
 		}
 		reply.Differences = append(reply.Differences, d)
 	}

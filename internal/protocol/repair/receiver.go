@@ -3,7 +3,7 @@ package repair
 import (
 	"math/bits"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // splitBits says into how many pieces a bucket that differs is split: 2^splitBits at most.
@@ -14,16 +14,16 @@ const splitBits = 4
 type Receiver struct {
 	limits Limits
 	// since is that of the Requests of the first pass, and zero from then on.
-	since kv.Seq
+	since table.Seq
 
 	// A pass starts from the buckets at depth, of which it has begun so many.
-	depth kv.Depth
+	depth table.Depth
 	begun int
 	// pending is a stack of buckets that this pass must still ask about. Taking the finest first
 	// keeps it short.
-	pending []kv.Bucket
+	pending []table.Bucket
 	// leafDepth is where splitting stops and copying starts.
-	leafDepth kv.Depth
+	leafDepth table.Depth
 
 	// request has questions only while it awaits its reply.
 	request Request
@@ -31,13 +31,13 @@ type Receiver struct {
 
 // NewReceiver returns a Receiver whose requests are numbered from just after lastID. Its table has the writes up to a seq,
 // which is zero if that is unknown.
-func NewReceiver(limits Limits, lastID uint64, seq kv.Seq) Receiver {
+func NewReceiver(limits Limits, lastID uint64, seq table.Seq) Receiver {
 	return Receiver{limits: limits, since: seq, request: Request{ID: lastID}}
 }
 
 // Ask returns the request to send, which is valid until the next call. Until Take has had the
 // reply, it is the same request. Replies are late when the receiver's node is busy, so asking again must cost it nothing.
-func (r *Receiver) Ask(own *kv.Table, source Summary) Request {
+func (r *Receiver) Ask(own *table.Table, source Summary) Request {
 	if len(r.request.Questions) == 0 {
 		r.request.ID++
 		r.chooseQuestions(own, source)
@@ -46,7 +46,7 @@ func (r *Receiver) Ask(own *kv.Table, source Summary) Request {
 	return r.request
 }
 
-func (r *Receiver) chooseQuestions(own *kv.Table, source Summary) {
+func (r *Receiver) chooseQuestions(own *table.Table, source Summary) {
 	r.plan(Summarize(own), source)
 	// Copying a bucket may delete every key that the receiver has in it, so those count as work too.
 	// The source stops when its reply is full; asking for more makes up for buckets that are equal.
@@ -62,7 +62,7 @@ func (r *Receiver) chooseQuestions(own *kv.Table, source Summary) {
 		isLeaf := bucket.Depth >= r.leafDepth && ownKeys <= r.limits.Keys
 		fitsInReply := 2*sourceKeys <= r.limits.Keys && 2*(source.Size()>>bucket.Depth) <= r.limits.Bytes
 		allMissing := ownKeys == 0 && fitsInReply
-		if isLeaf || allMissing || bucket.Depth == kv.FinestDepth {
+		if isLeaf || allMissing || bucket.Depth == table.FinestDepth {
 			question.Copy = true
 			work += max(ownKeys, sourceKeys)
 		}
@@ -107,24 +107,24 @@ func (r *Receiver) plan(own, source Summary) {
 }
 
 // depthFor returns the coarsest depth at which the average bucket has less than its share of a total.
-func depthFor(total, share int) kv.Depth {
-	return min(kv.Depth(bits.Len(uint(total/share))), kv.FinestDepth)
+func depthFor(total, share int) table.Depth {
+	return min(table.Depth(bits.Len(uint(total/share))), table.FinestDepth)
 }
 
-func (r *Receiver) nextBucket() (kv.Bucket, bool) {
+func (r *Receiver) nextBucket() (table.Bucket, bool) {
 	if last := len(r.pending) - 1; last >= 0 {
 		bucket := r.pending[last]
 		r.pending = r.pending[:last]
 		return bucket, true
 	}
 	if r.begun == r.depth.Buckets() {
-		return kv.Bucket{}, false
+		return table.Bucket{}, false
 	}
 	// Reversing the bits spreads the buckets copied so far evenly over the hashes. A table counts
 	// on that: filled from one end, it would have all its keys in a few huge pages.
 	index := bits.Reverse64(uint64(r.begun)) >> (64 - r.depth)
 	r.begun++
-	return kv.Bucket{Depth: r.depth, Index: int(index)}, true
+	return table.Bucket{Depth: r.depth, Index: int(index)}, true
 }
 
 // Awaits reports whether a reply answers the outstanding request.
@@ -134,9 +134,9 @@ func (r *Receiver) Awaits(reply *Reply) bool {
 
 // Take takes in a reply that it Awaits. It returns the changes that the caller must make to the
 // receiving table, which alias the reply.
-func (r *Receiver) Take(own *kv.Table, reply *Reply) []kv.Entry {
+func (r *Receiver) Take(own *table.Table, reply *Reply) []table.Entry {
 	keys, _ := reply.Size()
-	changes := make([]kv.Entry, 0, keys)
+	changes := make([]table.Entry, 0, keys)
 	questions := r.request.Questions
 	r.request.Questions = questions[:0]
 	for _, unanswered := range questions[reply.Answered:] {
@@ -153,19 +153,19 @@ func (r *Receiver) Take(own *kv.Table, reply *Reply) []kv.Entry {
 	return changes
 }
 
-func (r *Receiver) split(bucket kv.Bucket) {
-	if bucket.Depth == kv.FinestDepth {
+func (r *Receiver) split(bucket table.Bucket) {
+	if bucket.Depth == table.FinestDepth {
 		return
 	}
 	finer := min(bucket.Depth+splitBits, max(r.leafDepth, bucket.Depth+1))
 	extraBits := finer - bucket.Depth
 	for i := range extraBits.Buckets() {
-		r.pending = append(r.pending, kv.Bucket{Depth: finer, Index: bucket.Index<<extraBits + i})
+		r.pending = append(r.pending, table.Bucket{Depth: finer, Index: bucket.Index<<extraBits + i})
 	}
 }
 
 // appendChanges appends what would make one bucket of a table hold the given entries, and otherwise only keys with the kept tags.
-func appendChanges(changes []kv.Entry, own *kv.Table, bucket kv.Bucket, entries []kv.Entry, kept []kv.Tag) []kv.Entry {
+func appendChanges(changes []table.Entry, own *table.Table, bucket table.Bucket, entries []table.Entry, kept []table.Tag) []table.Entry {
 	shared := 0
 	for _, e := range entries {
 		old, found := own.Get(e.Key)
@@ -185,7 +185,7 @@ func appendChanges(changes []kv.Entry, own *kv.Table, bucket kv.Bucket, entries 
 	}
 	for old := range bucket.Without(own, kept) {
 		if !wanted[string(old.Key)] {
-			changes = append(changes, kv.Entry{Key: old.Key})
+			changes = append(changes, table.Entry{Key: old.Key})
 		}
 	}
 	return changes

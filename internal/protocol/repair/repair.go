@@ -18,7 +18,9 @@
 // is lost, repeated, late or wrong can cost time but cannot end a repair wrongly.
 package repair
 
-import "github.com/brightgate/tutti/internal/protocol/kv"
+import (
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
 
 // Limits bounds one step of a repair, and so how long it holds a node, how much it adds to a batch
 // for the disk, and how long it occupies a link.
@@ -37,7 +39,7 @@ var DefaultLimits = Limits{Keys: 1024, Bytes: 256 << 10}
 
 // Summary describes a whole table.
 type Summary struct {
-	Digest kv.Digest
+	Digest table.Digest
 	// Keys and Bytes are the table's Len and Bytes.
 	Keys, Bytes int
 }
@@ -46,7 +48,7 @@ type Summary struct {
 func (s Summary) Size() int { return s.Bytes + s.Keys*entryOverhead }
 
 // Summarize describes a table.
-func Summarize(t *kv.Table) Summary {
+func Summarize(t *table.Table) Summary {
 	return Summary{Digest: t.Digest(), Keys: t.Len(), Bytes: t.Bytes()}
 }
 
@@ -60,4 +62,4 @@ func (l Limits) Quick(s Summary) bool {
 // entryOverhead is about what an entry takes in a message beyond its key and value.
 const entryOverhead = 12
 
-func sizeOf(e kv.Entry) int { return len(e.Key) + len(e.Value) + entryOverhead }
+func sizeOf(e table.Entry) int { return len(e.Key) + len(e.Value) + entryOverhead }

@@ -11,15 +11,15 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-func entry(n, valueBytes int, version kv.Seq) kv.Entry {
-	return kv.Entry{Key: fmt.Append(nil, "seat", n), Value: make([]byte, valueBytes), Version: version}
+func entry(n, valueBytes int, version table.Seq) table.Entry {
+	return table.Entry{Key: fmt.Append(nil, "seat", n), Value: make([]byte, valueBytes), Version: version}
 }
 
-func filled(keys, valueBytes int, version kv.Seq) *kv.Table {
-	t := new(kv.Table)
+func filled(keys, valueBytes int, version table.Seq) *table.Table {
+	t := new(table.Table)
 	for n := range keys {
 		t.Apply(entry(n, valueBytes, version))
 	}
@@ -30,12 +30,12 @@ func filled(keys, valueBytes int, version kv.Seq) *kv.Table {
 type exchange struct {
 	source   Source
 	receiver Receiver
-	own      *kv.Table
+	own      *table.Table
 
 	steps, copiedBytes, questionBytes, mostChanges int
 }
 
-func newExchange(source, own *kv.Table, limits Limits) *exchange {
+func newExchange(source, own *table.Table, limits Limits) *exchange {
 	return &exchange{source: Source{Keys: source, Limits: limits}, receiver: NewReceiver(limits, 0, 0), own: own}
 }
 
@@ -67,17 +67,17 @@ func (x *exchange) step() {
 func TestAnyTableBecomesAnyOtherInOnePassOfSmallSteps(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		draw := func(name string) *kv.Table {
-			table := new(kv.Table)
+		draw := func(name string) *table.Table {
+			stored := new(table.Table)
 			largeOdds := rapid.SampledFrom([]float64{0, 0.01, 0.5}).Draw(t, "large values of "+name)
 			for n := range rapid.SampledFrom([]int{0, 1, 30, 3000}).Draw(t, "keys of "+name) {
 				if random.Float64() < largeOdds {
-					table.Apply(entry(n, 3000, 1))
+					stored.Apply(entry(n, 3000, 1))
 				} else {
-					table.Apply(entry(n, 10, 1+kv.Seq(random.IntN(2))))
+					stored.Apply(entry(n, 10, 1+table.Seq(random.IntN(2))))
 				}
 			}
-			return table
+			return stored
 		}
 		limits := Limits{Keys: rapid.SampledFrom([]int{16, 128, 1024}).Draw(t, "limit"), Bytes: 2 << 10}
 		x := newExchange(draw("the source"), draw("the receiver"), limits)
@@ -97,20 +97,20 @@ func TestAnyTableBecomesAnyOtherInOnePassOfSmallSteps(t *testing.T) {
 // stopped the repair for good.
 func TestCollidingKeysNeverOverfillAStep(t *testing.T) {
 	const depth, keys = 16, 70
-	source, value := new(kv.Table), make([]byte, kv.MaxValueBytes)
+	source, value := new(table.Table), make([]byte, table.MaxValueBytes)
 	var name []byte
 	for n := int64(0); source.Len() < keys; n++ {
 		name = strconv.AppendInt(name[:0], n, 10)
 		if source.Hasher().Bucket(depth, name) == 0 {
-			source.Apply(kv.Entry{Key: slices.Clone(name), Value: value, Version: 1})
+			source.Apply(table.Entry{Key: slices.Clone(name), Value: value, Version: 1})
 		}
 	}
-	x := newExchange(source, new(kv.Table), DefaultLimits)
+	x := newExchange(source, new(table.Table), DefaultLimits)
 	for !x.done() {
 		before := x.copiedBytes
 		x.step()
 		copied := x.copiedBytes - before
-		if copied >= 2*kv.MaxValueBytes || x.steps > 10*keys {
+		if copied >= 2*table.MaxValueBytes || x.steps > 10*keys {
 			t.Fatalf("step %d copies %d bytes", x.steps, copied)
 		}
 	}
@@ -139,7 +139,7 @@ func TestAFewDifferencesCostLittle(t *testing.T) {
 }
 
 // behind returns an exchange whose receiver has missed some changes, deletes and new keys, and believes that it has the writes up to a seq.
-func behind(keys, missed int, seq kv.Seq) *exchange {
+func behind(keys, missed int, seq table.Seq) *exchange {
 	source := filled(keys, 30, 1)
 	x := newExchange(source, source.Fork(), DefaultLimits)
 	x.receiver = NewReceiver(DefaultLimits, 0, seq)
@@ -164,7 +164,7 @@ func TestMissedWritesAreCopiedWithoutTheirNeighbours(t *testing.T) {
 }
 
 func TestAWrongSeqCostsOneMorePass(t *testing.T) {
-	for _, seq := range []kv.Seq{2, 9} {
+	for _, seq := range []table.Seq{2, 9} {
 		x := behind(3000, 100, seq)
 		for !x.done() {
 			if x.step(); x.steps > 5 {
@@ -175,7 +175,7 @@ func TestAWrongSeqCostsOneMorePass(t *testing.T) {
 }
 
 func BenchmarkMissedWrites(b *testing.B) {
-	for name, seq := range map[string]kv.Seq{"by digests": 0, "by versions": 1} {
+	for name, seq := range map[string]table.Seq{"by digests": 0, "by versions": 1} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
@@ -191,31 +191,31 @@ func BenchmarkMissedWrites(b *testing.B) {
 // Tables keep digests only for buckets of thousands of keys, and must read the entries of any finer one.
 func TestNeitherSideHashesMuchInOneStep(t *testing.T) {
 	limits := Limits{Keys: 64, Bytes: 1 << 20}
-	table := filled(20_000, 10, 1)
+	stored := filled(20_000, 10, 1)
 	work := func(questions []Question) (keys int) {
 		for _, q := range questions {
-			keys += table.WorkOf(q.Bucket)
+			keys += stored.WorkOf(q.Bucket)
 		}
 		return keys
 	}
 	most := limits.hashedKeys() + 2*limits.Keys
 	receiver := NewReceiver(limits, 0, 0)
-	if keys := work(receiver.Ask(table, Summarize(table)).Questions); keys == 0 || keys > most {
+	if keys := work(receiver.Ask(stored, Summarize(stored)).Questions); keys == 0 || keys > most {
 		t.Errorf("the receiver hashes %d keys", keys)
 	}
 	var request Request
 	for i := range limits.Keys {
-		bucket := kv.Bucket{Depth: 9, Index: i}
-		request.Questions = append(request.Questions, Question{Bucket: bucket, Digest: table.DigestOf(bucket)})
+		bucket := table.Bucket{Depth: 9, Index: i}
+		request.Questions = append(request.Questions, Question{Bucket: bucket, Digest: stored.DigestOf(bucket)})
 	}
-	reply := Source{Keys: table, Limits: limits}.Answer(&request)
+	reply := Source{Keys: stored, Limits: limits}.Answer(&request)
 	if keys := work(request.Questions[:reply.Answered]); keys == 0 || keys > most {
 		t.Errorf("the source hashes %d keys", keys)
 	}
 }
 
 func TestAReplyIsTakenOnce(t *testing.T) {
-	x := newExchange(filled(5000, 30, 1), new(kv.Table), DefaultLimits)
+	x := newExchange(filled(5000, 30, 1), new(table.Table), DefaultLimits)
 	request := x.receiver.Ask(x.own, Summarize(x.source.Keys))
 	reply := x.source.Answer(&request)
 	x.receiver.Take(x.own, &reply)
@@ -230,7 +230,7 @@ func TestARequestIsRepeatedWithoutReadingTheKeysAgain(t *testing.T) {
 	x := newExchange(filled(3000, 30, 2), filled(3000, 30, 1), DefaultLimits)
 	first := x.receiver.Ask(x.own, Summarize(x.source.Keys))
 	sent := first.Append(nil)
-	if again := x.receiver.Ask(new(kv.Table), Summarize(x.source.Keys)); !slices.Equal(again.Append(nil), sent) {
+	if again := x.receiver.Ask(new(table.Table), Summarize(x.source.Keys)); !slices.Equal(again.Append(nil), sent) {
 		t.Error("its digests were worked out again")
 	}
 }
@@ -239,10 +239,10 @@ func TestARequestIsRepeatedWithoutReadingTheKeysAgain(t *testing.T) {
 func BenchmarkRepair(b *testing.B) {
 	const keys = 4_000_000
 	source := filled(keys, 100, 2)
-	for name, own := range map[string]func() *kv.Table{
-		"empty":        func() *kv.Table { return new(kv.Table) },
-		"every key":    func() *kv.Table { return filled(keys, 100, 1).Fork() },
-		"500 keys off": func() *kv.Table { return withOld(source, 500) },
+	for name, own := range map[string]func() *table.Table{
+		"empty":        func() *table.Table { return new(table.Table) },
+		"every key":    func() *table.Table { return filled(keys, 100, 1).Fork() },
+		"500 keys off": func() *table.Table { return withOld(source, 500) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			var x *exchange
@@ -267,7 +267,7 @@ func BenchmarkRepair(b *testing.B) {
 	}
 }
 
-func withOld(t *kv.Table, keys int) *kv.Table {
+func withOld(t *table.Table, keys int) *table.Table {
 	fork := t.Fork()
 	for n := range keys {
 		fork.Apply(entry(n, 100, 1))

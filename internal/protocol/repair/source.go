@@ -4,15 +4,15 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Source answers requests from a table, as it is at that moment.
 type Source struct {
-	Keys   *kv.Table
+	Keys   *table.Table
 	Limits Limits
 	// Unless Streamed is zero, the receiver is being sent all the writes after it.
-	Streamed kv.Seq
+	Streamed table.Seq
 }
 
 // Answer answers as many of a request's questions as fit in one reply, and at least one.
@@ -50,20 +50,20 @@ func (s Source) Answer(request *Request) Reply {
 
 // collect copies a bucket's entries, unless they would overfill a reply and can be split. The
 // finest buckets cannot be, but only somebody who knows the cluster's secret could crowd one.
-func (s Source) collect(bucket kv.Bucket, since kv.Seq) Difference {
-	d, bytes, upTo := Difference{Copied: true}, 0, kv.Seq(math.MaxUint64)
+func (s Source) collect(bucket table.Bucket, since table.Seq) Difference {
+	d, bytes, upTo := Difference{Copied: true}, 0, table.Seq(math.MaxUint64)
 	if since != 0 {
 		upTo = cmp.Or(s.Streamed, upTo)
-		d.Kept = make([]kv.Tag, 0, min(s.Keys.LenOf(bucket), s.Limits.hashedKeys()))
+		d.Kept = make([]table.Tag, 0, min(s.Keys.LenOf(bucket), s.Limits.hashedKeys()))
 	}
 	fits := func() bool {
 		tooLarge := len(d.Entries) > s.Limits.Keys || bytes+tagBytes*len(d.Kept) > s.Limits.Bytes
-		return !tooLarge || len(d.Entries)+len(d.Kept) == 1 || bucket.Depth == kv.FinestDepth
+		return !tooLarge || len(d.Entries)+len(d.Kept) == 1 || bucket.Depth == table.FinestDepth
 	}
-	bucket.Sift(s.Keys, since, upTo, func(e kv.Entry) bool {
+	bucket.Sift(s.Keys, since, upTo, func(e table.Entry) bool {
 		d.Entries, bytes = append(d.Entries, e), bytes+sizeOf(e)
 		return fits()
-	}, func(tag kv.Tag) { d.Kept = append(d.Kept, tag) })
+	}, func(tag table.Tag) { d.Kept = append(d.Kept, tag) })
 	if !fits() {
 		return Difference{}
 	}

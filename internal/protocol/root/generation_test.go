@@ -3,7 +3,7 @@ package root
 import (
 	"testing"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func TestAGenerationIsAlwaysAboveTheLast(t *testing.T) {
@@ -23,7 +23,7 @@ func TestNoVersionRepeatsAsTheClockPassesAGenerationThatLeapt(t *testing.T) {
 	const restoredAt, writes = 1_800_000_001, 1_000_000_000
 	leapt, _ := GenerationAfter(restoredAt+3600, restoredAt)
 	for now := leapt - 10; now < leapt+1000; now++ {
-		if generation, ready := generationAfterLoss(leapt, now); ready && kv.FirstSeq(generation) <= kv.FirstSeq(leapt)+writes {
+		if generation, ready := generationAfterLoss(leapt, now); ready && table.FirstSeq(generation) <= table.FirstSeq(leapt)+writes {
 			t.Fatalf("a loss %d s after it begins among its versions", now-leapt)
 		}
 	}

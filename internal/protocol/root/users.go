@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 const (
@@ -43,7 +43,7 @@ func (c Caller) Gives(command Command) Command {
 // UsersRevision returns the revision of the last change of users, or zero. A refounding of the root counts as one, since it may undo some.
 func UsersRevision(s *meta.State) (last meta.Revision) {
 	if root := s.Ensemble(quorum.Root); root != nil {
-		last = meta.Revision(kv.FirstSeq(root.View.Generation))
+		last = meta.Revision(table.FirstSeq(root.View.Generation))
 	}
 	if s.Users != nil {
 		last = max(last, s.Users.Revision)

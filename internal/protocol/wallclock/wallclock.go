@@ -24,8 +24,8 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 const (
@@ -47,7 +47,7 @@ type Reading struct {
 	// Steady counts from any fixed moment, at the rate of the machine's oscillator.
 	Steady time.Duration
 	// System is what the machine believes the time of day to be.
-	System kv.Wall
+	System table.Wall
 }
 
 // system returns the system clock as a time since 1970, which is the form of all times of day here.
@@ -111,13 +111,13 @@ func New(cfg Config, roster Roster) *Clock {
 }
 
 // At returns the time of day at an instant, or zero if it is not known. Any goroutine may call it.
-func (c *Clock) At(now mono.Time) kv.Wall {
+func (c *Clock) At(now mono.Time) table.Wall {
 	// In this order, an old offset never gets the lifetime of a new one, nor outlives its refutation.
 	refuted, goodUntil, offset := c.refuted.Load(), c.goodUntil.Load(), c.offset.Load()
 	if refuted || offset == 0 || int64(now) >= goodUntil {
 		return 0
 	}
-	return kv.Wall((int64(now) + offset) / int64(time.Microsecond))
+	return table.Wall((int64(now) + offset) / int64(time.Microsecond))
 }
 
 // Status describes the clock as of the last Tick.

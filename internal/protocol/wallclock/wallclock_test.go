@@ -9,9 +9,9 @@ import (
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/codec/codectest"
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Package sim tests small fleets under every fault. These tests are about large ones.
@@ -43,7 +43,7 @@ func (m *machine) read() Reading {
 	return Reading{
 		Now:    mono.Time(time.Hour + now),
 		Steady: now + now*m.drift/(mono.DriftDivisor+1),
-		System: kv.Wall((dawn + now + m.wrong).Microseconds()),
+		System: table.Wall((dawn + now + m.wrong).Microseconds()),
 	}
 }
 
@@ -108,7 +108,7 @@ func (f *fleet) advance() (telling int) {
 }
 
 func TestTheSkewAllowanceCoversAnyTwoTimes(t *testing.T) {
-	if allowance := time.Duration(kv.SkewAllowance) * time.Microsecond; allowance < 2*MaxError {
+	if allowance := time.Duration(table.SkewAllowance) * time.Microsecond; allowance < 2*MaxError {
 		t.Errorf("two times may be %v apart, and an old timer is allowed only %v for that", 2*MaxError, allowance)
 	}
 }

@@ -8,7 +8,8 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A backlog is what a topic has not been sent, because some of its keys are in doubt. It puts each request across slots
@@ -25,14 +26,14 @@ type backlog struct {
 	prefix string
 	// writes is in the order of seqs.
 	writes []*heldWrite
-	doubts map[*kv.Doubt]span
+	doubts map[*marks.OpenPart]span
 	pools  hanging
 	taken  takenPools
 	bytes  int
 }
 
 func newBacklog(prefix string) *backlog {
-	return &backlog{prefix: prefix, doubts: map[*kv.Doubt]span{}, pools: hanging{}, taken: takenPools{}}
+	return &backlog{prefix: prefix, doubts: map[*marks.OpenPart]span{}, pools: hanging{}, taken: takenPools{}}
 }
 
 // A span has the write at which a doubt began, and the one at which its changes belong if it is Placed.
@@ -40,17 +41,17 @@ type span struct{ from, place *heldWrite }
 
 type heldWrite struct {
 	// first is below seq if it has taken in earlier writes. MadeAt is when that one was made.
-	first, seq kv.Seq
+	first, seq table.Seq
 	madeAt     mono.Time
 	// earlier has the entries of those writes, apart from its own until its pools have been corrected.
 	earlier, entries []byte
 	// doubts counts those that began here, and have not ended.
 	doubts int
 	// until is the earliest write with which its message may end.
-	until kv.Seq
+	until table.Seq
 	// deferred has the keys that got their version here, but are sent with the write deferredTo.
 	deferred   []string
-	deferredTo kv.Seq
+	deferredTo table.Seq
 	// ended has the marked keys that end here. Several requests may guard each.
 	ended map[string]bool
 	pools map[string]*poolNews
@@ -62,7 +63,7 @@ type heldWrite struct {
 const heldWriteBytes = 128
 
 // reach returns the write with a seq that is no earlier than any so far.
-func (b *backlog) reach(seq kv.Seq, madeAt mono.Time) *heldWrite {
+func (b *backlog) reach(seq table.Seq, madeAt mono.Time) *heldWrite {
 	if len(b.writes) == 0 || b.writes[len(b.writes)-1].seq < seq {
 		b.writes, b.bytes = append(b.writes, &heldWrite{first: seq, seq: seq, madeAt: madeAt}), b.bytes+heldWriteBytes
 	}
@@ -70,22 +71,22 @@ func (b *backlog) reach(seq kv.Seq, madeAt mono.Time) *heldWrite {
 }
 
 // add takes in the topic's share of a write, and copies the entries.
-func (b *backlog) add(seq kv.Seq, madeAt mono.Time, entries []byte, events []kv.DoubtEvent) {
+func (b *backlog) add(seq table.Seq, madeAt mono.Time, entries []byte, events []marks.PartEvent) {
 	w := b.reach(seq, madeAt)
 	settled := map[string]settledKey{}
 	for _, e := range events {
-		switch s := b.doubts[e.Doubt]; e.Kind {
-		case kv.DoubtBegins:
+		switch s := b.doubts[e.OpenPart]; e.Kind {
+		case marks.PartOpens:
 			w.doubts++
-			b.doubts[e.Doubt] = span{w, w}
-		case kv.DoubtCommits:
+			b.doubts[e.OpenPart] = span{w, w}
+		case marks.PartCommits:
 			if len(entries) > 0 && e.Placed {
 				s.from.deferred, s.from.deferredTo = append(s.from.deferred, e.Keys...), seq
-				b.doubts[e.Doubt] = span{s.from, w}
+				b.doubts[e.OpenPart] = span{s.from, w}
 			}
-		case kv.DoubtEnds:
+		case marks.PartSettles:
 			// If a take was placed before the first snapshot, that may have a later version of its pool.
-			placed := e.Placed && !slices.ContainsFunc(e.Marked, func(k kv.MarkedKey) bool { return b.watchesPoolOf(&k) && k.Taken.Version < s.from.seq })
+			placed := e.Placed && !slices.ContainsFunc(e.Marked, func(k marks.MarkedKey) bool { return b.watchesPoolOf(&k) && k.Taken.Version < s.from.seq })
 			if !placed {
 				s.place = w
 			}
@@ -100,13 +101,13 @@ func (b *backlog) add(seq kv.Seq, madeAt mono.Time, entries []byte, events []kv.
 				}
 			}
 			s.from.doubts--
-			delete(b.doubts, e.Doubt)
-		case kv.PoolTurns:
+			delete(b.doubts, e.OpenPart)
+		case marks.PoolTurns:
 			w.newsOf(e.Keys[0]).turn = e.Pool
 		}
 	}
 	for r := codec.NewReader(entries); r.More(); {
-		e := kv.ReadEntry(&r)
+		e := table.ReadEntry(&r)
 		switch k, found := settled[string(e.Key)]; {
 		case found && k.endedAt() != 0 && e.Deletes():
 		case k.changed:
@@ -117,11 +118,11 @@ func (b *backlog) add(seq kv.Seq, madeAt mono.Time, entries []byte, events []kv.
 	}
 }
 
-func (b *backlog) watchesPoolOf(k *kv.MarkedKey) bool {
+func (b *backlog) watchesPoolOf(k *marks.MarkedKey) bool {
 	return k.Taken != nil && strings.HasPrefix(string(k.Taken.Key), b.prefix)
 }
 
-func (b *backlog) put(w *heldWrite, e kv.Entry) {
+func (b *backlog) put(w *heldWrite, e table.Entry) {
 	b.bytes -= len(w.entries)
 	w.entries = e.Append(w.entries)
 	b.bytes += len(w.entries)
@@ -129,7 +130,7 @@ func (b *backlog) put(w *heldWrite, e kv.Entry) {
 
 // A settledKey is one of a doubt that has ended.
 type settledKey struct {
-	*kv.MarkedKey
+	*marks.MarkedKey
 	span
 	changed, placed bool
 }
@@ -143,7 +144,7 @@ func (k settledKey) takePlace() *heldWrite {
 }
 
 // endedAt ignores the timer of an entry that was replaced, since a request takes effect only before that runs out.
-func (k settledKey) endedAt() kv.Seq {
+func (k settledKey) endedAt() table.Seq {
 	if k.changed {
 		return k.Intent.EndedAt
 	}
@@ -156,7 +157,7 @@ func (b *backlog) endOf(k settledKey) *heldWrite {
 	if k.changed {
 		seq = max(seq, k.takePlace().seq)
 	}
-	at, found := slices.BinarySearchFunc(b.writes, seq, func(w *heldWrite, seq kv.Seq) int { return cmp.Compare(w.seq, seq) })
+	at, found := slices.BinarySearchFunc(b.writes, seq, func(w *heldWrite, seq table.Seq) int { return cmp.Compare(w.seq, seq) })
 	if !found {
 		b.writes = slices.Insert(b.writes, at, &heldWrite{first: seq, seq: seq, madeAt: b.writes[at-1].madeAt})
 		b.bytes += heldWriteBytes
@@ -179,14 +180,14 @@ func (b *backlog) endOnTime(k settledKey) {
 			end.ended = map[string]bool{}
 		}
 		end.ended[k.Key] = true
-		b.put(end, kv.Entry{Key: []byte(k.Key)})
+		b.put(end, table.Entry{Key: []byte(k.Key)})
 	}
 }
 
 // countClaims notes from which write to which the key has been a claim of one of the topic's pools, under its mark.
 func (b *backlog) countClaims(k settledKey, settling *heldWrite) {
-	watched := func(h kv.Hidden) bool { return h.Pool != nil && strings.HasPrefix(*h.Pool, b.prefix) }
-	count := func(h kv.Hidden, from, to *heldWrite) {
+	watched := func(h marks.Hidden) bool { return h.Pool != nil && strings.HasPrefix(*h.Pool, b.prefix) }
+	count := func(h marks.Hidden, from, to *heldWrite) {
 		from.newsOf(*h.Pool).claims++
 		to.newsOf(*h.Pool).claims--
 	}

@@ -19,8 +19,9 @@ import (
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Feed is the writes of one leadership, from when the first subscriber came. The leader calls its
@@ -34,9 +35,9 @@ type Feed struct {
 	uncommitted []record
 
 	// doubts is nil until the first watch, and making is the write between Write and Applied, made at now.
-	doubts *kv.Doubts
-	making []kv.Entry
-	now    kv.Times
+	doubts *marks.OpenParts
+	making []table.Entry
+	now    table.Times
 
 	// audience belongs to the hub. That takes topicsMu to add or remove a topic, for the sake of Watches.
 	audience
@@ -48,24 +49,24 @@ type record struct {
 	kind recordKind
 	feed *Feed
 	// seq must be committed before the record is posted.
-	seq kv.Seq
+	seq table.Seq
 
 	// changes holds a write's entries, encoded, and ending the keys that it made expire.
 	changes []byte
-	ending  *kv.Ending
+	ending  *table.Ending
 	// retires is about how much memory the write leaves to the snapshots that were taken before it.
 	retires int
 	// madeAt is when the write was made.
 	madeAt mono.Time
 	// doubts has the events of a write. For a watch that starts, it has the beginnings of all that are open.
-	doubts []kv.DoubtEvent
+	doubts []marks.PartEvent
 
 	query    *Query
-	snapshot *kv.Snapshot // for a watch that starts
-	takenAt  kv.Times     // of that snapshot
-	small    bool         // of that snapshot
-	pin      pin          // of that snapshot
-	differs  bool         // for a wait that starts: it is over already
+	snapshot *table.Snapshot // for a watch that starts
+	takenAt  table.Times     // of that snapshot
+	small    bool            // of that snapshot
+	pin      pin             // of that snapshot
+	differs  bool            // for a wait that starts: it is over already
 }
 
 type recordKind uint8
@@ -104,18 +105,18 @@ func (f *Feed) Settles(part []byte, committed bool) (placed bool) {
 }
 
 // NeedsParts reports whether FollowParts must come before a query is admitted.
-func (f *Feed) NeedsParts(q *Query, keys *kv.Table) bool {
+func (f *Feed) NeedsParts(q *Query, keys *table.Table) bool {
 	return !q.IsWait() && f.doubts == nil && keys.HasParts()
 }
 
 // FollowParts is given entries that include all the table's parts.
-func (f *Feed) FollowParts(seq kv.Seq, keys *kv.Table, horizon *kv.Horizon, unsettled []kv.Entry) {
-	f.doubts = kv.DoubtsOf(seq, keys, horizon, unsettled)
+func (f *Feed) FollowParts(seq table.Seq, keys *table.Table, horizon *table.Horizon, unsettled []table.Entry) {
+	f.doubts = marks.OpenPartsOf(seq, keys, horizon, unsettled)
 }
 
 // Admit starts a query at the leader's present state, which is that after write seq. The state may
 // not be committed yet, so the query waits in line with the writes. Now is as for dated.
-func (f *Feed) Admit(q *Query, keys *kv.Table, horizon *kv.Horizon, seq kv.Seq, now kv.Times) {
+func (f *Feed) Admit(q *Query, keys *table.Table, horizon *table.Horizon, seq table.Seq, now table.Times) {
 	f.queries.Add(1)
 	r := record{kind: queryStarts, feed: f, seq: seq, query: q}
 	if q.IsWait() {
@@ -133,7 +134,7 @@ func (f *Feed) Admit(q *Query, keys *kv.Table, horizon *kv.Horizon, seq kv.Seq, 
 }
 
 // Write notes a write that is about to be applied to keys, whose horizon is given. Now is as for dated.
-func (f *Feed) Write(seq kv.Seq, changes []kv.Entry, keys *kv.Table, horizon *kv.Horizon, now kv.Times) {
+func (f *Feed) Write(seq table.Seq, changes []table.Entry, keys *table.Table, horizon *table.Horizon, now table.Times) {
 	const perEntry = 24
 	// Applied takes off what the table then holds, which leaves the entries that were replaced.
 	size, retires := 0, keys.Bytes()
@@ -154,14 +155,14 @@ func (f *Feed) Write(seq kv.Seq, changes []kv.Entry, keys *kv.Table, horizon *kv
 }
 
 // dated returns an entry as a frame has it, with a time of day for its timer. Now must have one, if only a guess.
-func dated(e kv.Entry, now kv.Times) kv.Entry {
-	e.Expiry = kv.Timer(e.Expiry.EndsAt(now))
-	e.Kind = kv.Plain
+func dated(e table.Entry, now table.Times) table.Entry {
+	e.Expiry = table.Timer(e.Expiry.EndsAt(now))
+	e.Kind = table.Plain
 	return e
 }
 
 // dateAll does the same for the entries that new events carry.
-func dateAll(events []kv.DoubtEvent, now kv.Times) {
+func dateAll(events []marks.PartEvent, now table.Times) {
 	for _, e := range events {
 		if e.Pool != nil {
 			e.Pool.Shown = dated(e.Pool.Shown, now)
@@ -174,18 +175,18 @@ func dateAll(events []kv.DoubtEvent, now kv.Times) {
 
 // asSeen returns a change as clients see it, or false if they could not tell that it was made. They cannot see
 // the horizon, a mark that comes or is released, a pool's sums, or a sweep of a key that has ended already.
-func asSeen(change kv.Entry, keys *kv.Table, horizon *kv.Horizon) (kv.Entry, bool) {
+func asSeen(change table.Entry, keys *table.Table, horizon *table.Horizon) (table.Entry, bool) {
 	shown, present := change.Shown()
-	if present && change.Kind == kv.Plain && keys.Records().Marked == 0 {
+	if present && change.Kind == table.Plain && keys.Records().Marked == 0 {
 		return shown, true
 	}
 	if !present {
-		shown = kv.Entry{Key: change.Key}
+		shown = table.Entry{Key: change.Key}
 	}
 	return shown, shown.Version != seenVersion(change.Key, keys, horizon)
 }
 
-func seenVersion(key []byte, keys *kv.Table, horizon *kv.Horizon) kv.Seq {
+func seenVersion(key []byte, keys *table.Table, horizon *table.Horizon) table.Seq {
 	stored, _ := keys.Get(key)
 	if shown, present := stored.Shown(); present && !horizon.Ends(stored) {
 		return shown.Version
@@ -194,7 +195,7 @@ func seenVersion(key []byte, keys *kv.Table, horizon *kv.Horizon) kv.Seq {
 }
 
 // Applied follows Write, once keys has the write. The horizons are those before and after it.
-func (f *Feed) Applied(keys *kv.Table, before, after *kv.Horizon, now mono.Time) {
+func (f *Feed) Applied(keys *table.Table, before, after *table.Horizon, now mono.Time) {
 	r := &f.uncommitted[len(f.uncommitted)-1]
 	r.retires -= keys.Bytes()
 	if before != after {
@@ -209,7 +210,7 @@ func (f *Feed) Applied(keys *kv.Table, before, after *kv.Horizon, now mono.Time)
 
 // Commit posts all that is committed. It reports false if the hub is too far behind to take it.
 // The leader must then Close the feed.
-func (f *Feed) Commit(committed kv.Seq) bool {
+func (f *Feed) Commit(committed table.Seq) bool {
 	ready := 0
 	for ready < len(f.uncommitted) && f.uncommitted[ready].seq <= committed {
 		ready++

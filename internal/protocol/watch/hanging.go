@@ -5,7 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // hanging has, by their keys, the pools that have marked claims at the write up to which a backlog has been sent.
@@ -15,14 +16,14 @@ type hanging map[string]hangingPool
 type hangingPool struct {
 	claims int
 	// turn is nil unless the pool hangs on them. Sent is then the version that subscribers have, or zero.
-	turn *kv.PoolTurn
-	sent kv.Seq
+	turn *marks.PoolTurn
+	sent table.Seq
 }
 
 // poolNews is what one write adds to a pool's marked claims, and its turn if it has one.
 type poolNews struct {
 	claims int
-	turn   *kv.PoolTurn
+	turn   *marks.PoolTurn
 	takeNews
 }
 
@@ -42,7 +43,7 @@ func (h hanging) asSent(keys iter.Seq[string]) (entries []byte) {
 		switch p := h[key]; {
 		case p.turn == nil:
 		case p.sent == 0:
-			entries = kv.Entry{Key: []byte(key)}.Append(entries)
+			entries = table.Entry{Key: []byte(key)}.Append(entries)
 		default:
 			e := p.turn.Shown
 			e.Version = p.sent
@@ -68,8 +69,8 @@ func (h hanging) correct(w *heldWrite) {
 	w.entries = v.result()
 }
 
-func (p *hangingPool) correct(v *revision, seq kv.Seq, key string, turn *kv.PoolTurn) {
-	e := kv.Entry{Version: p.sent}
+func (p *hangingPool) correct(v *revision, seq table.Seq, key string, turn *marks.PoolTurn) {
+	e := table.Entry{Version: p.sent}
 	switch {
 	case turn == nil && v.had(key), p.turn == nil && !turn.Hangs:
 		p.turn = nil // The request that ends its last claim has also written the pool's key.
@@ -84,7 +85,7 @@ func (p *hangingPool) correct(v *revision, seq kv.Seq, key string, turn *kv.Pool
 	case !p.turn.Hangs:
 		p.turn = nil
 	case p.claims == 0:
-		e = kv.Entry{Key: []byte(key)}
+		e = table.Entry{Key: []byte(key)}
 	case e.Version == 0:
 		e = p.turn.Shown
 		e.Version = seq

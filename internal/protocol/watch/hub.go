@@ -9,7 +9,8 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
@@ -44,11 +45,11 @@ type audience struct {
 	// lengths lists the length of each topic's prefix, once, so that a key is matched by a few lookups.
 	lengths  []int
 	waits    map[string]map[*Query]struct{} // by key
-	searched kv.Searched
+	searched table.Searched
 	// pinning is the watches whose snapshots may not have been sent yet.
 	pinning []*Query
 	// delivered is the last write that the topics have been given, and backlogs counts those that have one.
-	delivered kv.Seq
+	delivered table.Seq
 	backlogs  int
 	// vouchedAt is up to when the feed was complete at the last mark, or zero.
 	vouchedAt mono.Time
@@ -65,7 +66,7 @@ type topic struct {
 	// touched is set if the write in hand concerns it, and entries and doubts collect its part of that.
 	touched bool
 	entries []byte
-	doubts  []kv.DoubtEvent
+	doubts  []marks.PartEvent
 	// size is for a large write: how long those entries will be. Unwanted is set if nobody has room for them.
 	size     int
 	unwanted bool
@@ -185,13 +186,13 @@ func (h *Hub) Mark(now mono.Time, current func(*Feed) mono.Time) {
 
 func (h *Hub) deliverWrite(r *record) {
 	for changes := codec.NewReader(r.changes); changes.More(); {
-		r.feed.endWaits(h, kv.ReadEntry(&changes).Key)
+		r.feed.endWaits(h, table.ReadEntry(&changes).Key)
 	}
 	f, changes := r.feed, slices.Clip(r.changes)
 	r.ending.Visit(&f.searched, func(key []byte) {
 		f.endWaits(h, key)
 		if len(f.topics) > 0 {
-			changes = kv.Entry{Key: key}.Append(changes)
+			changes = table.Entry{Key: key}.Append(changes)
 		}
 	})
 	f.pinning = slices.DeleteFunc(f.pinning, func(q *Query) bool { return !q.subscriber.grow(q.pin, r.retires) })
@@ -237,7 +238,7 @@ func (h *Hub) touch(t *topic) {
 }
 
 // send queues one message for the watches that have had their snapshots.
-func (t *topic) send(f *Feed, seq kv.Seq, entries []byte) {
+func (t *topic) send(f *Feed, seq table.Seq, entries []byte) {
 	changes := frame.Frame{Kind: frame.Changes, ID: uint64(f.Ensemble), Number: uint64(seq), Entries: entries}
 	encoded := changes.Append(make([]byte, 0, len(entries)+frame.Overhead))
 	for _, q := range t.watches {
@@ -272,7 +273,7 @@ func (a *audience) match(changes []byte, visit func(t *topic, entry []byte)) {
 		return
 	}
 	for r, start := codec.NewReader(changes), 0; r.More(); {
-		key := kv.ReadEntry(&r).Key
+		key := table.ReadEntry(&r).Key
 		end := len(changes) - r.Len()
 		topicsOf(a, key, func(t *topic) { visit(t, changes[start:end]) })
 		start = end
@@ -315,7 +316,7 @@ func (h *Hub) start(r *record) {
 	if t.recent == nil {
 		h.withRecent = append(h.withRecent, t)
 	}
-	doubts := slices.DeleteFunc(r.doubts, func(e kv.DoubtEvent) bool {
+	doubts := slices.DeleteFunc(r.doubts, func(e marks.PartEvent) bool {
 		return t.backlog != nil || !slices.ContainsFunc(e.Keys, func(key string) bool { return strings.HasPrefix(key, q.prefix) })
 	})
 	waits := t.backlog != nil || len(doubts) > 0

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // withoutUndoneDeletes leaves out each delete whose key is written again. A delete gets the version of its
@@ -13,12 +13,12 @@ func withoutUndoneDeletes(changes []byte) []byte {
 	// last has, for each key, how many bytes follow its last entry.
 	last := map[string]int{}
 	for r := codec.NewReader(changes); r.More(); {
-		key := kv.ReadEntry(&r).Key
+		key := table.ReadEntry(&r).Key
 		last[string(key)] = r.Len()
 	}
 	kept := make([]byte, 0, len(changes))
 	for r := codec.NewReader(changes); r.More(); {
-		if e := kv.ReadEntry(&r); !e.Deletes() || last[string(e.Key)] == r.Len() {
+		if e := table.ReadEntry(&r); !e.Deletes() || last[string(e.Key)] == r.Len() {
 			kept = e.Append(kept)
 		}
 	}
@@ -28,7 +28,7 @@ func withoutUndoneDeletes(changes []byte) []byte {
 func deletesAny(changes []byte, keys []string) bool {
 	deleted := map[string]bool{}
 	for r := codec.NewReader(changes); r.More(); {
-		if e := kv.ReadEntry(&r); e.Deletes() {
+		if e := table.ReadEntry(&r); e.Deletes() {
 			deleted[string(e.Key)] = true
 		}
 	}

@@ -4,21 +4,22 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-func applied(d *kv.Doubt, key string) []kv.DoubtEvent {
-	return []kv.DoubtEvent{{Doubt: d, Kind: kv.DoubtEnds, Hindsight: &kv.Hindsight{Applied: true, Marked: []kv.MarkedKey{{Key: key, Written: true}}}}}
+func applied(d *marks.OpenPart, key string) []marks.PartEvent {
+	return []marks.PartEvent{{OpenPart: d, Kind: marks.PartSettles, Hindsight: &marks.Hindsight{Applied: true, Marked: []marks.MarkedKey{{Key: key, Written: true}}}}}
 }
 
 func TestNoKeyIsSetAfterItsDeleteInOneMessage(t *testing.T) {
-	set := func(key string, version kv.Seq) []byte {
-		return kv.Entry{Key: []byte(key), Value: []byte("held"), Version: version}.Append(nil)
+	set := func(key string, version table.Seq) []byte {
+		return table.Entry{Key: []byte(key), Value: []byte("held"), Version: version}.Append(nil)
 	}
-	gone := func(key string) []byte { return kv.Entry{Key: []byte(key)}.Append(nil) }
+	gone := func(key string) []byte { return table.Entry{Key: []byte(key)}.Append(nil) }
 	join := func(entries ...[]byte) []byte { return bytes.Join(entries, nil) }
-	b, d := newBacklog(""), new(kv.Doubt)
-	b.add(3, 1, join(gone("a"), gone("b"), set("a", 2), set("c", 2), gone("a")), []kv.DoubtEvent{{Doubt: d, Kind: kv.DoubtBegins}})
+	b, d := newBacklog(""), new(marks.OpenPart)
+	b.add(3, 1, join(gone("a"), gone("b"), set("a", 2), set("c", 2), gone("a")), []marks.PartEvent{{OpenPart: d, Kind: marks.PartOpens}})
 	b.add(4, 1, join(set("a", 4), gone("c")), applied(d, "a"))
 	got := b.next().entries
 	if want := join(gone("b"), set("a", 2), set("c", 2), set("a", 4), gone("c")); !bytes.Equal(got, want) {
@@ -27,15 +28,15 @@ func TestNoKeyIsSetAfterItsDeleteInOneMessage(t *testing.T) {
 }
 
 func TestNoJoinedDeleteGetsAVersionAboveThatOfItsKeysNextWrite(t *testing.T) {
-	b, unplaced, placed := newBacklog(""), new(kv.Doubt), &kv.Doubt{Keys: []string{"a"}, Placed: true}
-	event := func(d *kv.Doubt, kind kv.DoubtEventKind) []kv.DoubtEvent {
-		return []kv.DoubtEvent{{Doubt: d, Kind: kind}}
+	b, unplaced, placed := newBacklog(""), new(marks.OpenPart), &marks.OpenPart{Keys: []string{"a"}, Placed: true}
+	event := func(d *marks.OpenPart, kind marks.PartEventKind) []marks.PartEvent {
+		return []marks.PartEvent{{OpenPart: d, Kind: kind}}
 	}
-	b.add(1, 1, kv.Entry{Key: []byte("a")}.Append(nil), event(unplaced, kv.DoubtBegins))
-	b.add(2, 1, nil, event(placed, kv.DoubtBegins))
-	b.add(3, 1, kv.Entry{Key: []byte("b"), Version: 1}.Append(nil), applied(unplaced, "b"))
-	b.add(4, 1, kv.Entry{Key: []byte("request"), Version: 4}.Append(nil), event(placed, kv.DoubtCommits))
-	b.add(5, 1, kv.Entry{Key: []byte("a"), Version: 2}.Append(nil), applied(placed, "a"))
+	b.add(1, 1, table.Entry{Key: []byte("a")}.Append(nil), event(unplaced, marks.PartOpens))
+	b.add(2, 1, nil, event(placed, marks.PartOpens))
+	b.add(3, 1, table.Entry{Key: []byte("b"), Version: 1}.Append(nil), applied(unplaced, "b"))
+	b.add(4, 1, table.Entry{Key: []byte("request"), Version: 4}.Append(nil), event(placed, marks.PartCommits))
+	b.add(5, 1, table.Entry{Key: []byte("a"), Version: 2}.Append(nil), applied(placed, "a"))
 	if w := b.next(); w.seq != 4 || deletesAny(w.entries, placed.Keys) {
 		t.Errorf("message %d is %q", w.seq, w.entries)
 	}
@@ -43,17 +44,17 @@ func TestNoJoinedDeleteGetsAVersionAboveThatOfItsKeysNextWrite(t *testing.T) {
 
 func TestAPoolThatEndsAmongJoinedWritesIsDeleted(t *testing.T) {
 	pool := "limit"
-	turn := func(version kv.Seq) kv.DoubtEvent {
-		return kv.DoubtEvent{Doubt: &kv.Doubt{Keys: []string{pool}}, Kind: kv.PoolTurns,
-			Pool: &kv.PoolTurn{Shown: kv.Entry{Key: []byte(pool), Version: version}, Hangs: version != 0}}
+	turn := func(version table.Seq) marks.PartEvent {
+		return marks.PartEvent{OpenPart: &marks.OpenPart{Keys: []string{pool}}, Kind: marks.PoolTurns,
+			Pool: &marks.PoolTurn{Shown: table.Entry{Key: []byte(pool), Version: version}, Hangs: version != 0}}
 	}
-	b, unplaced, release := newBacklog(""), new(kv.Doubt), &kv.Doubt{Keys: []string{"claim", pool}, Placed: true}
+	b, unplaced, release := newBacklog(""), new(marks.OpenPart), &marks.OpenPart{Keys: []string{"claim", pool}, Placed: true}
 	released := applied(release, "claim")
-	released[0].Marked[0].Base = kv.Hidden{Present: true, Pool: &pool}
-	b.add(2, 1, nil, []kv.DoubtEvent{{Doubt: unplaced, Kind: kv.DoubtBegins}})
-	b.add(3, 1, nil, []kv.DoubtEvent{{Doubt: release, Kind: kv.DoubtBegins}, turn(1)})
-	b.add(4, 1, kv.Entry{Key: []byte("claim")}.Append(kv.Entry{Key: []byte(pool)}.Append(nil)), append(released, turn(0)))
-	b.add(5, 1, kv.Entry{Key: []byte("seat"), Version: 2}.Append(nil), applied(unplaced, "seat"))
+	released[0].Marked[0].Base = marks.Hidden{Present: true, Pool: &pool}
+	b.add(2, 1, nil, []marks.PartEvent{{OpenPart: unplaced, Kind: marks.PartOpens}})
+	b.add(3, 1, nil, []marks.PartEvent{{OpenPart: release, Kind: marks.PartOpens}, turn(1)})
+	b.add(4, 1, table.Entry{Key: []byte("claim")}.Append(table.Entry{Key: []byte(pool)}.Append(nil)), append(released, turn(0)))
+	b.add(5, 1, table.Entry{Key: []byte("seat"), Version: 2}.Append(nil), applied(unplaced, "seat"))
 	if w := b.next(); w.seq != 5 || !deletesAny(w.entries, []string{pool}) || b.bytes != 0 {
 		t.Errorf("message %d is %q, and %d bytes are left", w.seq, w.entries, b.bytes)
 	}

@@ -2,7 +2,7 @@ package watch
 
 import (
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A revision gathers changes to a write's entries, so that any number of them cost one pass. It adds each key at most once.
@@ -17,7 +17,7 @@ func (v *revision) had(key string) bool {
 	if v.keys == nil {
 		v.keys = map[string]bool{}
 		for r := codec.NewReader(v.entries); r.More(); {
-			v.keys[string(kv.ReadEntry(&r).Key)] = true
+			v.keys[string(table.ReadEntry(&r).Key)] = true
 		}
 	}
 	return v.keys[key]
@@ -30,7 +30,7 @@ func (v *revision) drop(key string) {
 	v.dropped[key] = true
 }
 
-func (v *revision) replace(e kv.Entry) {
+func (v *revision) replace(e table.Entry) {
 	v.drop(string(e.Key))
 	v.added = e.Append(v.added)
 }
@@ -41,7 +41,7 @@ func (v *revision) result() (kept []byte) {
 	}
 	for _, entries := range [...][]byte{v.before, v.entries} {
 		for r := codec.NewReader(entries); r.More(); {
-			if e := kv.ReadEntry(&r); !v.dropped[string(e.Key)] {
+			if e := table.ReadEntry(&r); !v.dropped[string(e.Key)] {
 				kept = e.Append(kept)
 			}
 		}

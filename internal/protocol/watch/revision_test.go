@@ -6,24 +6,25 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func TestAWriteIsNotCopiedForEachOfItsPools(t *testing.T) {
 	const takes, version = 300, 2
-	b, d := newBacklog(""), &kv.Doubt{Placed: true}
-	placing, settled := []kv.DoubtEvent{{Doubt: d, Kind: kv.DoubtBegins}}, &kv.Hindsight{Applied: true}
+	b, d := newBacklog(""), &marks.OpenPart{Placed: true}
+	placing, settled := []marks.PartEvent{{OpenPart: d, Kind: marks.PartOpens}}, &marks.Hindsight{Applied: true}
 	var entries []byte
 	for i := range takes {
 		name, claim := fmt.Sprintf("pool%01000d", i), fmt.Sprintf("claim%01000d", i)
-		pool := kv.Entry{Key: []byte(name), Value: []byte("6"), Version: version}
-		placing = append(placing, kv.DoubtEvent{Doubt: &kv.Doubt{Keys: []string{name}}, Kind: kv.PoolTurns,
-			Pool: &kv.PoolTurn{Shown: kv.Entry{Key: pool.Key, Value: pool.Value}, Hangs: true}})
-		settled.Marked = append(settled.Marked, kv.MarkedKey{Key: claim, Written: true, Intent: kv.Hidden{Present: true, Pool: &name}, Taken: &pool})
-		entries = pool.Append(kv.Entry{Key: []byte(claim), Value: []byte("1"), Version: version}.Append(entries))
+		pool := table.Entry{Key: []byte(name), Value: []byte("6"), Version: version}
+		placing = append(placing, marks.PartEvent{OpenPart: &marks.OpenPart{Keys: []string{name}}, Kind: marks.PoolTurns,
+			Pool: &marks.PoolTurn{Shown: table.Entry{Key: pool.Key, Value: pool.Value}, Hangs: true}})
+		settled.Marked = append(settled.Marked, marks.MarkedKey{Key: claim, Written: true, Intent: marks.Hidden{Present: true, Pool: &name}, Taken: &pool})
+		entries = pool.Append(table.Entry{Key: []byte(claim), Value: []byte("1"), Version: version}.Append(entries))
 	}
 	b.add(version, 1, nil, placing)
-	b.add(version+1, 1, entries, []kv.DoubtEvent{{Doubt: d, Kind: kv.DoubtEnds, Hindsight: settled}})
+	b.add(version+1, 1, entries, []marks.PartEvent{{OpenPart: d, Kind: marks.PartSettles, Hindsight: settled}})
 
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -34,7 +35,7 @@ func TestAWriteIsNotCopiedForEachOfItsPools(t *testing.T) {
 	}
 	sent := 0
 	for r := codec.NewReader(message.entries); r.More(); sent++ {
-		kv.ReadEntry(&r)
+		table.ReadEntry(&r)
 	}
 	if sent != 2*takes {
 		t.Errorf("the message has %d entries for %d claims and their pools", sent, takes)

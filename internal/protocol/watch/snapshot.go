@@ -6,19 +6,19 @@ import (
 	"sync"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A snapshot is the keys with a prefix, as they were after write seq. It does not change once it has been queued.
 type snapshot struct {
 	ensemble quorum.EnsembleID
-	seq      kv.Seq
+	seq      table.Seq
 	prefix   string
-	keys     *kv.Snapshot
-	takenAt  kv.Times
+	keys     *table.Snapshot
+	takenAt  table.Times
 	// amended takes the place of some of the keys, if any were in doubt when they were taken.
-	amended      map[string]kv.Entry
+	amended      map[string]table.Entry
 	amendedBytes int
 
 	// A small snapshot is encoded whole, once for all the subscribers that start at it.
@@ -30,10 +30,10 @@ type snapshot struct {
 // amend takes in a message that was held back. It does no harm if the keys had that already, as long as all later ones follow.
 func (s *snapshot) amend(entries []byte) {
 	if s.amended == nil {
-		s.amended = map[string]kv.Entry{}
+		s.amended = map[string]table.Entry{}
 	}
 	for r := codec.NewReader(entries); r.More(); {
-		e := kv.ReadEntry(&r)
+		e := table.ReadEntry(&r)
 		s.amended[string(e.Key)] = e
 	}
 	s.amendedBytes += len(entries)
@@ -41,7 +41,7 @@ func (s *snapshot) amend(entries []byte) {
 }
 
 // all yields the entries as a frame has them.
-func (s *snapshot) all(yield func(kv.Entry) bool) {
+func (s *snapshot) all(yield func(table.Entry) bool) {
 	for e := range s.keys.WithPrefix(s.prefix) {
 		if _, amended := s.amended[string(e.Key)]; !amended && !yield(dated(e, s.takenAt)) {
 			return

@@ -7,12 +7,13 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
 const (
 	// MaxQueueBytes is how far a subscriber may fall behind. It is room for two of the largest writes.
-	MaxQueueBytes = 2*kv.MaxWriteBytes + 1<<20
+	MaxQueueBytes = 2*table.MaxWriteBytes + 1<<20
 	// chunkBytes is how much Drain collects before it writes.
 	chunkBytes = 32 << 10
 	// usualBuffers is how much of Drain's buffers is part of what any connection costs.
@@ -108,7 +109,7 @@ type queryID struct {
 // Seen is a key, and the version that a client believes it to have.
 type Seen struct {
 	Key     string
-	Version kv.Seq
+	Version table.Seq
 }
 
 // NewSubscriber returns a subscriber without queries. It must be closed.
@@ -473,7 +474,7 @@ func (q *Query) current() bool {
 	return s.queries[q.id] == q
 }
 
-func (q *Query) differs(keys *kv.Table, horizon *kv.Horizon) bool {
+func (q *Query) differs(keys *table.Table, horizon *table.Horizon) bool {
 	for _, seen := range q.seen {
 		if seenVersion([]byte(seen.Key), keys, horizon) != seen.Version {
 			return true

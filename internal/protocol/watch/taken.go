@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A placed take gives its pool the version of its place, but the table has that only once it is settled. So the pool is
@@ -18,16 +18,16 @@ type takenPools map[string]*takenPool
 type takenPool struct {
 	takes int
 	// highest is the highest version that has been sent since they began.
-	highest kv.Seq
+	highest table.Seq
 	// shownAt is the last write with which one of them is sent. EndsAt, unless zero, is the one to which a delete has been put off.
-	shownAt, endsAt kv.Seq
+	shownAt, endsAt table.Seq
 }
 
 // takeNews is what one write adds to that. Shown, unless nil, is the pool as a take that belongs there leaves it.
 type takeNews struct {
 	takes   int
-	shownAt kv.Seq
-	shown   *kv.Entry
+	shownAt table.Seq
+	shown   *table.Entry
 }
 
 // countTake notes a placed take that has applied.
@@ -52,7 +52,7 @@ func (ts takenPools) correct(w *heldWrite, h hanging) {
 		if p := ts[key]; p != nil {
 			p.takes, p.shownAt = p.takes+news.takes, max(p.shownAt, news.shownAt)
 			if p.endsAt == w.seq {
-				v.before = kv.Entry{Key: []byte(key)}.Append(v.before)
+				v.before = table.Entry{Key: []byte(key)}.Append(v.before)
 			}
 		}
 		if hasEnded := h[key].turn != nil && h[key].sent == 0; news.shown != nil && !hasEnded {
@@ -64,7 +64,7 @@ func (ts takenPools) correct(w *heldWrite, h hanging) {
 	}
 	var kept []byte
 	for r := codec.NewReader(w.entries); r.More(); {
-		e := kv.ReadEntry(&r)
+		e := table.ReadEntry(&r)
 		if p := ts[string(e.Key)]; p == nil || p.isNews(&e, w) {
 			kept = e.Append(kept)
 		}
@@ -83,7 +83,7 @@ func (ts takenPools) correct(w *heldWrite, h hanging) {
 }
 
 // isNews keeps the version of the pool's next entry from falling, and reports whether subscribers lack that entry.
-func (p *takenPool) isNews(e *kv.Entry, w *heldWrite) bool {
+func (p *takenPool) isNews(e *table.Entry, w *heldWrite) bool {
 	switch p.endsAt = 0; {
 	case !e.Deletes():
 		isNews := e.Version > p.highest

@@ -9,7 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
@@ -17,8 +17,8 @@ import (
 type leader struct {
 	hub  *Hub
 	feed *Feed
-	keys kv.Table
-	seq  kv.Seq
+	keys table.Table
+	seq  table.Seq
 }
 
 func newLeader() *leader {
@@ -27,14 +27,14 @@ func newLeader() *leader {
 }
 
 func (l *leader) admit(q *Query) {
-	l.feed.Admit(q, &l.keys, nil, l.seq, kv.Times{})
+	l.feed.Admit(q, &l.keys, nil, l.seq, table.Times{})
 	l.feed.Commit(l.seq)
 }
 
 func (l *leader) write(key string, size int) (taken bool) {
 	l.seq++
-	change := kv.Entry{Key: []byte(key), Value: make([]byte, size), Version: l.seq}
-	l.feed.Write(l.seq, []kv.Entry{change}, &l.keys, nil, kv.Times{})
+	change := table.Entry{Key: []byte(key), Value: make([]byte, size), Version: l.seq}
+	l.feed.Write(l.seq, []table.Entry{change}, &l.keys, nil, table.Times{})
 	l.keys.Apply(change)
 	l.feed.Applied(&l.keys, nil, nil, 1)
 	return l.feed.Commit(l.seq)
@@ -83,8 +83,8 @@ func TestOnlyTheSlowSubscriberIsCutOff(t *testing.T) {
 	slow, quick := l.subscriber(&slowLoan), l.subscriber(&quickLoan)
 	l.admit(slow.Watch(0, ""))
 	l.admit(quick.Watch(0, ""))
-	for range 2 * MaxQueueBytes / kv.MaxValueBytes {
-		l.write("key", kv.MaxValueBytes)
+	for range 2 * MaxQueueBytes / table.MaxValueBytes {
+		l.write("key", table.MaxValueBytes)
 		l.hub.Deliver()
 		if err := drain(quick); err != nil || slowLoan > MaxQueueBytes+queryBytes {
 			t.Fatalf("the quick subscriber has error %v, and the slow one %d bytes", err, slowLoan)
@@ -100,16 +100,16 @@ func TestAWriteIsNotCopiedForSubscribersThatHaveNoRoomForIt(t *testing.T) {
 	l, key := newLeader(), strings.Repeat("k", prefixes)
 	cut := make(chan struct{}, prefixes)
 	for i := range prefixes {
-		s := l.hub.NewSubscriber(func() {}, func(bytes int) bool { return bytes < kv.MaxValueBytes/2 })
+		s := l.hub.NewSubscriber(func() {}, func(bytes int) bool { return bytes < table.MaxValueBytes/2 })
 		s.OnCutOff(func() { cut <- struct{}{} })
 		l.admit(s.Watch(0, key[:i]))
 	}
-	l.write(key, kv.MaxValueBytes)
+	l.write(key, table.MaxValueBytes)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	l.hub.Deliver()
 	runtime.ReadMemStats(&after)
-	if taken := after.TotalAlloc - before.TotalAlloc; taken > kv.MaxValueBytes {
+	if taken := after.TotalAlloc - before.TotalAlloc; taken > table.MaxValueBytes {
 		t.Fatalf("the hub took %d bytes", taken)
 	}
 	for range prefixes {
@@ -120,8 +120,8 @@ func TestAWriteIsNotCopiedForSubscribersThatHaveNoRoomForIt(t *testing.T) {
 func TestAHubThatFallsBehindTakesNoMore(t *testing.T) {
 	l := newLeader()
 	l.admit(l.subscriber(new(int)).Watch(0, ""))
-	for range maxInboxBytes/kv.MaxValueBytes + 1 {
-		if !l.write("key", kv.MaxValueBytes) {
+	for range maxInboxBytes/table.MaxValueBytes + 1 {
+		if !l.write("key", table.MaxValueBytes) {
 			return
 		}
 	}

@@ -5,15 +5,16 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // maxWithheldBytes is the limit for one backlog, and maxInboxBytes that for all. Beyond that, those above the average
 // are given up too. Their topics' watches start again from snapshots.
-const maxWithheldBytes = kv.MaxWriteBytes
+const maxWithheldBytes = table.MaxWriteBytes
 
 // withhold passes a record through a topic's backlog, and sends all that no longer has to wait.
-func (h *Hub) withhold(t *topic, r *record, doubts []kv.DoubtEvent) {
+func (h *Hub) withhold(t *topic, r *record, doubts []marks.PartEvent) {
 	f := r.feed
 	if t.backlog == nil {
 		t.backlog = newBacklog(t.watches[0].prefix)
@@ -105,7 +106,7 @@ func (h *Hub) dropBacklog(f *Feed, t *topic) {
 }
 
 // position returns the last write up to which a watch has been sent everything.
-func (q *Query) position() kv.Seq {
+func (q *Query) position() table.Seq {
 	if b := q.feed.topics[q.prefix].backlog; b != nil {
 		return b.writes[0].first - 1
 	}

@@ -5,6 +5,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
 	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -110,7 +111,7 @@ func settle(committed bool) execFunc {
 	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 		p, err := readPart(args)
 		if err == nil {
-			kv.PartsOf(tx).CheckKey(p.Name(), args[1])
+			marks.PartsOf(tx).CheckKey(p.Name(), args[1])
 			participant.Settle(tx, p, committed)
 			out.Text("")
 		}
@@ -121,7 +122,7 @@ func settle(committed bool) execFunc {
 func place(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	p, err := readPart(args)
 	if err == nil {
-		kv.PartsOf(tx).CheckKey(p.Name(), args[1])
+		marks.PartsOf(tx).CheckKey(p.Name(), args[1])
 		placing := participant.Place(tx, p)
 		out.Bulk(placing.Append(nil))
 	}

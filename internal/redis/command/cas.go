@@ -2,6 +2,7 @@ package command
 
 import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -62,7 +63,7 @@ func versionsMatch(tx *kv.Txn, groups Args, size int) (bool, *wire.Error) {
 		}
 		if match {
 			e, _ := tx.Get(groups[i])
-			match = e.Version == kv.Seq(version)
+			match = e.Version == table.Seq(version)
 		}
 	}
 	return match, nil

@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -148,9 +149,9 @@ var (
 	ErrInteger   = wire.Errorf(wire.Err, "value is not an integer or out of range")
 	ErrCrossSlot = wire.Errorf(wire.CrossSlot, "Keys in request don't hash to the same slot; give them one tag, as in {row7}:a and {row7}:b")
 
-	errKeySize   = wire.Errorf(wire.Err, "a key may hold at most %d bytes", kv.MaxKeyBytes)
+	errKeySize   = wire.Errorf(wire.Err, "a key may hold at most %d bytes", table.MaxKeyBytes)
 	errKeyName   = wire.Errorf(wire.Err, "Tutti keeps that key's name for itself; use another")
-	errValueSize = wire.Errorf(wire.Err, "a value may hold at most %d bytes", kv.MaxValueBytes)
+	errValueSize = wire.Errorf(wire.Err, "a value may hold at most %d bytes", table.MaxValueBytes)
 	errManyKeys  = wire.Errorf(wire.Err, "a command may name at most %d keys", MaxKeys)
 	errKeyCount  = wire.Errorf(wire.Err, "invalid numkeys value")
 )
@@ -181,7 +182,7 @@ func (c *Call) Slot() (int, *wire.Error) {
 		return NoSlot, nil
 	}
 	for _, arg := range c.Args {
-		if len(arg) > kv.MaxValueBytes {
+		if len(arg) > table.MaxValueBytes {
 			return NoSlot, errValueSize
 		}
 	}
@@ -198,10 +199,10 @@ func (c *Call) Slot() (int, *wire.Error) {
 	found := NoSlot
 	var tagged []byte
 	for key := range c.keysAnd(more) {
-		if len(key) > kv.MaxKeyBytes {
+		if len(key) > table.MaxKeyBytes {
 			return NoSlot, errKeySize
 		}
-		if kv.IsReserved(key) {
+		if table.IsReserved(key) {
 			return NoSlot, errKeyName
 		}
 		if len(tagged) > 0 && bytes.HasPrefix(key, tagged) {

@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -21,7 +22,7 @@ type leader struct {
 }
 
 func newLeader(t *testing.T) *leader {
-	return &leader{t, kv.Basis{Keys: new(kv.Table), Erasures: new(kv.Erasures), Next: 1, Now: kv.Times{Wall: 1000e6, Elapsed: 20e6}, Formats: compat.Release.Newest}}
+	return &leader{t, kv.Basis{Keys: new(table.Table), Erasures: new(table.Erasures), Next: 1, Now: table.Times{Wall: 1000e6, Elapsed: 20e6}, Formats: compat.Release.Newest}}
 }
 
 // run returns the reply to a line, with spaces for line breaks and no lengths.
@@ -47,13 +48,13 @@ func (l *leader) run(line string) string {
 		return "needs the time"
 	}
 	for _, change := range tx.Changes() {
-		if (err != nil || !call.Spec.Writes) && !kv.IsHorizon(change.Key) {
+		if (err != nil || !call.Spec.Writes) && !table.IsHorizon(change.Key) {
 			l.t.Fatalf("%s: changed %s, with error %v", line, change.Key, err)
 		}
 		l.Keys.Apply(change)
 	}
 	l.Horizon = l.Keys.Horizon()
-	if l.Next += kv.Seq(min(len(tx.Changes()), 1)); err != nil {
+	if l.Next += table.Seq(min(len(tx.Changes()), 1)); err != nil {
 		return err.String()
 	}
 	return strings.Join(slices.DeleteFunc(strings.Fields(string(reply)), func(s string) bool { return s[0] == '$' || s[0] == '*' }), " ")
@@ -63,7 +64,7 @@ func (l *leader) run(line string) string {
 func (l *leader) wait(d time.Duration) {
 	l.Now.Elapsed += elapsed.Time(d.Microseconds())
 	if l.Now.Wall != 0 {
-		l.Now.Wall += kv.Wall(d.Microseconds())
+		l.Now.Wall += table.Wall(d.Microseconds())
 	}
 }
 
@@ -76,7 +77,7 @@ func (l *leader) play(script string) {
 		if d, _ := time.ParseDuration(amount); verb == "wait" {
 			l.wait(d)
 		} else if verb == "time" {
-			l.Now.Wall = kv.Wall(d.Microseconds())
+			l.Now.Wall = table.Wall(d.Microseconds())
 		} else if got := l.run(request); want != "" && got != want {
 			l.t.Errorf("%s: got %q, want %q", request, got, want)
 		}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -28,7 +29,7 @@ const (
 )
 
 // expiry returns when a new value ends, or zero if the lifetime has no amount.
-func (l lifetime) expiry(tx *kv.Txn, name, amount []byte) (kv.Timer, *wire.Error) {
+func (l lifetime) expiry(tx *kv.Txn, name, amount []byte) (table.Timer, *wire.Error) {
 	if l == forever || l == asBefore {
 		return 0, nil
 	}
@@ -36,7 +37,7 @@ func (l lifetime) expiry(tx *kv.Txn, name, amount []byte) (kv.Timer, *wire.Error
 }
 
 // end returns the timer that an amount stands for. It is never zero, which means no expiry.
-func (l lifetime) end(tx *kv.Txn, name, amount []byte, positive bool) (kv.Timer, *wire.Error) {
+func (l lifetime) end(tx *kv.Txn, name, amount []byte, positive bool) (table.Timer, *wire.Error) {
 	n, ok := wire.ParseInt(amount)
 	if !ok {
 		return 0, ErrInteger
@@ -45,7 +46,7 @@ func (l lifetime) end(tx *kv.Txn, name, amount []byte, positive bool) (kv.Timer,
 	if l == inSeconds || l == atSecond {
 		unit = second
 	}
-	isDuration, most := l == inSeconds || l == inMilliseconds, kv.LatestEnd/unit
+	isDuration, most := l == inSeconds || l == inMilliseconds, table.LatestEnd/unit
 	// Redis refuses only a time that overflows its count of milliseconds since 1970.
 	var start int64
 	if isDuration && n > most {
@@ -59,12 +60,12 @@ func (l lifetime) end(tx *kv.Txn, name, amount []byte, positive bool) (kv.Timer,
 	if isDuration {
 		return tx.After(microseconds), nil
 	}
-	return kv.Date(kv.Wall(microseconds)), nil
+	return table.Date(table.Wall(microseconds)), nil
 }
 
 // put sets a key, or deletes it if its time has already come. Stored, it could come back to
 // life under a leader whose clock is a little behind.
-func put(tx *kv.Txn, key, value []byte, expiry kv.Timer) {
+func put(tx *kv.Txn, key, value []byte, expiry table.Timer) {
 	if expiry != 0 && tx.Left(expiry) <= 0 {
 		tx.Delete(key)
 	} else {
@@ -73,14 +74,14 @@ func put(tx *kv.Txn, key, value []byte, expiry kv.Timer) {
 }
 
 func ttl(unit int64) func(*kv.Txn, Args, *wire.Output) *wire.Error {
-	return tellTimer(unit, func(tx *kv.Txn, t kv.Timer) int64 { return max(tx.Left(t), 0) })
+	return tellTimer(unit, func(tx *kv.Txn, t table.Timer) int64 { return max(tx.Left(t), 0) })
 }
 
 func expiretime(unit int64) func(*kv.Txn, Args, *wire.Output) *wire.Error {
-	return tellTimer(unit, func(tx *kv.Txn, t kv.Timer) int64 { return int64(tx.EndsAt(t)) })
+	return tellTimer(unit, func(tx *kv.Txn, t table.Timer) int64 { return int64(tx.EndsAt(t)) })
 }
 
-func tellTimer(unit int64, microseconds func(*kv.Txn, kv.Timer) int64) func(*kv.Txn, Args, *wire.Output) *wire.Error {
+func tellTimer(unit int64, microseconds func(*kv.Txn, table.Timer) int64) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 		switch e, ok := tx.Get(args[1]); {
 		case !ok:
@@ -95,7 +96,7 @@ func tellTimer(unit int64, microseconds func(*kv.Txn, kv.Timer) int64) func(*kv.
 }
 
 // WriteTime writes the reply to TIME.
-func WriteTime(out *wire.Output, now kv.Wall) {
+func WriteTime(out *wire.Output, now table.Wall) {
 	out.Array(2)
 	out.Text(strconv.FormatInt(int64(now)/second, 10))
 	out.Text(strconv.FormatInt(int64(now)%second, 10))
@@ -129,7 +130,7 @@ func parseExpireOptions(args Args) (o expireOptions, err *wire.Error) {
 	return o, err
 }
 
-func (o expireOptions) allow(tx *kv.Txn, old, next kv.Timer) bool {
+func (o expireOptions) allow(tx *kv.Txn, old, next table.Timer) bool {
 	if old == 0 {
 		return !o.xx && !o.gt
 	}

@@ -2,6 +2,7 @@ package command
 
 import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -22,7 +23,7 @@ var listings = map[string]Listing{"get": oneValue, "mget": values, "cas.get": Va
 func (s *Spec) Listing() Listing { return listings[s.Name] }
 
 // Write writes the reply for keys that have been looked up.
-func (form Listing) Write(out *wire.Output, keys []kv.Sought) {
+func (form Listing) Write(out *wire.Output, keys []table.Sought) {
 	form.Begin(out, len(keys))
 	for i := range keys {
 		form.Add(out, keys[i].Value, keys[i].Version)
@@ -32,7 +33,7 @@ func (form Listing) Write(out *wire.Output, keys []kv.Sought) {
 func (form Listing) read(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	form.Begin(out, len(args)-1)
 	for _, key := range args[1:] {
-		var e kv.Entry
+		var e table.Entry
 		if form == ValuesAndVersions {
 			e, _ = tx.Get(key)
 		} else {
@@ -51,7 +52,7 @@ func (form Listing) Begin(out *wire.Output, keys int) {
 }
 
 // Add writes what one key holds. The version of an absent key is zero.
-func (form Listing) Add(out *wire.Output, value []byte, version kv.Seq) {
+func (form Listing) Add(out *wire.Output, value []byte, version table.Seq) {
 	switch {
 	case form == ValuesAndVersions:
 		out.Versioned(value, int64(version))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -31,7 +32,7 @@ func (l *leader) commit(run func(*kv.Txn)) *kv.Txn {
 	return tx
 }
 
-func (l *leader) apply(changes []kv.Entry) {
+func (l *leader) apply(changes []table.Entry) {
 	for _, change := range changes {
 		l.Queue.NoteChange(&change, l.Next)
 		l.Keys.Apply(change)
@@ -41,10 +42,10 @@ func (l *leader) apply(changes []kv.Entry) {
 
 // sweep deletes all that is due, as an ensemble does.
 func (l *leader) sweep() {
-	changes := []kv.Entry{l.Advance()}
+	changes := []table.Entry{l.Advance()}
 	for e := range l.Keys.All() {
 		if e.Expiry != 0 && l.Now.Reaches(e.Expiry.Due()) {
-			changes = append(changes, kv.Entry{Key: bytes.Clone(e.Key)})
+			changes = append(changes, table.Entry{Key: bytes.Clone(e.Key)})
 		}
 	}
 	l.apply(changes)

@@ -14,11 +14,12 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // maxSavedReply has room for any one value.
-const maxSavedReply = kv.MaxValueBytes + 1<<10
+const maxSavedReply = table.MaxValueBytes + 1<<10
 
 var errLongSavedReply = wire.Errorf(wire.Err, "a saved reply may hold at most %d bytes, so nothing was done", maxSavedReply)
 
@@ -144,7 +145,7 @@ func (c *Call) isMalformed() bool {
 	}
 	var empty kv.Txn
 	var draft kv.Draft
-	empty.Begin(kv.Basis{Keys: new(kv.Table), Settled: true, Next: 1})
+	empty.Begin(kv.Basis{Keys: new(table.Table), Settled: true, Next: 1})
 	draft.Start(func(op kv.Op) { op.Run(&empty) })
 	draft.LimitWork(0) // Nobody pays for this run.
 	err := c.Exec(&draft.Txn, new(wire.Output))
@@ -153,7 +154,7 @@ func (c *Call) isMalformed() bool {
 }
 
 // fingerprint is the same for EVAL and EVALSHA of one script, since libraries and gateways turn one into the other.
-func (c *Call) fingerprint() kv.Fingerprint {
+func (c *Call) fingerprint() table.Fingerprint {
 	var room [512]byte
 	b, rest := codec.AppendBytes(room[:0], c.Spec.Name), c.Args[1:]
 	if c.Spec.BySHA() {

@@ -2,6 +2,7 @@ package command
 
 import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -31,7 +32,7 @@ func typeOf(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	return nil
 }
 
-func value(out *wire.Output, e kv.Entry, present bool) {
+func value(out *wire.Output, e table.Entry, present bool) {
 	if present {
 		out.Value(e.Value)
 	} else {

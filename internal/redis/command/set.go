@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -31,7 +32,7 @@ const (
 	ifUnequal
 )
 
-func (c condition) holds(e kv.Entry, present bool) bool {
+func (c condition) holds(e table.Entry, present bool) bool {
 	switch c.test {
 	case ifAbsent, ifPresent:
 		return present == (c.test == ifPresent)
@@ -122,7 +123,7 @@ func set(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	if err != nil {
 		return err
 	}
-	var old kv.Entry
+	var old table.Entry
 	var present bool
 	if o.get {
 		old, present = tx.Get(args[1])

@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // These tests keep all the slots in one table, and take the steps of requests across slots one at a time.
@@ -97,7 +98,7 @@ func (l *leader) settle() {
 // restored returns a leader that has been restored from a backup of this one.
 func (l *leader) restored() *leader {
 	snapshot, committed := l.Basis.Snapshot(), map[string]bool{}
-	var backup []kv.Entry
+	var backup []table.Entry
 	for e := range snapshot.All() {
 		if e, live := snapshot.Portable(e); live {
 			backup = append(backup, e)
@@ -166,7 +167,7 @@ func TestABackupLeavesOutAnAbsentKeyThatIsGuarded(t *testing.T) {
 	l.upTo(basket.DecideCommand, l.begin("CAS.DO s IFVER closed 0 SET seat held", 1))
 	snapshot := l.Basis.Snapshot()
 	guarded, _ := l.Keys.Get([]byte("closed"))
-	if _, live := snapshot.Portable(guarded); live || guarded.Kind != kv.Marked {
+	if _, live := snapshot.Portable(guarded); live || guarded.Kind != table.Marked {
 		t.Errorf("%+v is in the backup, or is no mark", guarded)
 	}
 }
@@ -467,7 +468,7 @@ func TestARequestThatLetsItsMarksGoKeepsItsPlaceOnlyWhileItAsks(t *testing.T) {
 }
 
 func TestARequestThatIsTooLargeToFinishIsNotToldToComeAgain(t *testing.T) {
-	for size, wantsError := range map[int]bool{1000: false, kv.MaxValueBytes: true} {
+	for size, wantsError := range map[int]bool{1000: false, table.MaxValueBytes: true} {
 		l, line := newLeader(t), "DEL"
 		for i := range 17 {
 			l.say(fmt.Sprint("SET ", i, " ", strings.Repeat("x", size)))
@@ -503,7 +504,7 @@ func TestAWriteWithoutANumberGoesBeforeAReadThatCameLater(t *testing.T) {
 func TestGuardsLeaveTheStampOfAnAbsentKeyAloneWhileAReadWaits(t *testing.T) {
 	l := newLeader(t)
 	l.Queue = new(kv.Queue)
-	look := func() (stamp kv.Seq) {
+	look := func() (stamp table.Seq) {
 		l.commit(func(tx *kv.Txn) {
 			turn := tx.TurnOf(1, 0, 1)
 			turn.NeedStill([]byte("closed"))
@@ -525,7 +526,7 @@ func TestAKeyIsKeptOnlyForTheOldestCoordinatorOfTheLastRelease(t *testing.T) {
 	l := newLeader(t)
 	l.Queue = new(kv.Queue)
 	prepare := func(age byte) (vote basket.Vote, p basket.Part) {
-		p = basket.Part{Attempt: basket.Attempt{ID: [16]byte{15: age}}, Place: basket.Place{Number: 1}, Age: time.Duration(age) * time.Second, Turn: time.Millisecond}
+		p = basket.Part{Attempt: basket.Attempt{ID: [16]byte{15: age}}, PartID: basket.PartID{Number: 1}, Age: time.Duration(age) * time.Second, Turn: time.Millisecond}
 		basket.WithClauses(fields("SET a 2"), func(clauses []basket.Clause) {
 			l.commit(func(tx *kv.Txn) { vote = participant.Prepare(tx, p, clauses) })
 		})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -15,12 +16,12 @@ var ErrWork = errorOf(kv.ErrOverspent)
 
 var (
 	errOffset  = wire.Errorf(wire.Err, "offset is out of range")
-	errTooLong = wire.Errorf(wire.Err, "string exceeds maximum allowed size (a value may hold at most %d bytes)", kv.MaxValueBytes)
+	errTooLong = wire.Errorf(wire.Err, "string exceeds maximum allowed size (a value may hold at most %d bytes)", table.MaxValueBytes)
 )
 
 // editable returns a copy of a value, padded with zeros to at least the given length.
 func editable(tx *kv.Txn, value []byte, length int64) ([]byte, *wire.Error) {
-	if length > kv.MaxValueBytes {
+	if length > table.MaxValueBytes {
 		return nil, errTooLong
 	}
 	size := max(len(value), int(length))
@@ -33,8 +34,8 @@ func editable(tx *kv.Txn, value []byte, length int64) ([]byte, *wire.Error) {
 }
 
 // overwrite writes part into a key's value at an offset, keeps its timer, and replies with its length.
-func overwrite(tx *kv.Txn, key []byte, old kv.Entry, offset int64, part []byte, out *wire.Output) *wire.Error {
-	if offset > kv.MaxValueBytes {
+func overwrite(tx *kv.Txn, key []byte, old table.Entry, offset int64, part []byte, out *wire.Output) *wire.Error {
+	if offset > table.MaxValueBytes {
 		return errTooLong
 	}
 	edited, err := editable(tx, old.Value, offset+int64(len(part)))

@@ -5,13 +5,14 @@ import (
 	"encoding/binary"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // Watch is the body of WATCH. Running it notes how its keys stand.
 type Watch struct {
 	keys   Args
-	stamps []kv.Seq
+	stamps []table.Seq
 	// epoch is the leader's, and the watch ends with it. Its client may have gone on to the next leader, and what it
 	// left behind must not pass for the watch of a later transaction. It is zero for a watch that a gateway keeps.
 	epoch uint64
@@ -19,7 +20,7 @@ type Watch struct {
 
 // NewWatch returns a watch on copies of the keys.
 func NewWatch(keys Args) *Watch {
-	w := &Watch{stamps: make([]kv.Seq, len(keys))}
+	w := &Watch{stamps: make([]table.Seq, len(keys))}
 	for _, key := range keys {
 		w.keys = append(w.keys, bytes.Clone(key))
 	}
@@ -71,7 +72,7 @@ func (w *Watch) SetStamps(b []byte) (rest []byte, ok bool) {
 		return nil, false
 	}
 	for i := range w.stamps {
-		w.stamps[i] = kv.Seq(binary.BigEndian.Uint64(b))
+		w.stamps[i] = table.Seq(binary.BigEndian.Uint64(b))
 		b = b[stampBytes:]
 	}
 	return b, true

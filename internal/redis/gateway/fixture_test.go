@@ -19,6 +19,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -37,9 +38,9 @@ type testNode struct {
 	routes *meta.Routes
 
 	mu       sync.Mutex
-	tables   [testEnsembles]kv.Table
-	erasures kv.Erasures
-	seq      kv.Seq
+	tables   [testEnsembles]table.Table
+	erasures table.Erasures
+	seq      table.Seq
 	requests int
 	// fate, unless nil, decides the outcome of each request. It is given how many came before.
 	// A request is applied if its outcome is Done or Unknown.
@@ -96,17 +97,17 @@ func (n *testNode) seen() int {
 	return n.requests
 }
 
-func (n *testNode) Self() quorum.NodeID                    { return testNodeID }
-func (n *testNode) Now() mono.Time                         { return mono.Time(time.Since(n.born)) + 1 }
-func (n *testNode) TimeOfDay() kv.Wall                     { return 1_800_000_000_000_000 }
-func (n *testNode) Incarnation() quorum.Boot               { return 1 }
-func (n *testNode) Meta() *meta.State                      { return n.routes.State }
-func (n *testNode) Confirmed() bool                        { return true }
-func (n *testNode) Routes() *meta.Routes                   { return n.routes }
-func (*testNode) Holdings() kv.Holdings                    { return kv.Holdings{} }
-func (n *testNode) Prefetch([]kv.Hint)                     {}
-func (n *testNode) LookUp([]kv.Lookup, kv.Pass, mono.Time) {}
-func (n *testNode) Read(int, *kv.Txn, kv.Op) bool          { return false }
+func (n *testNode) Self() quorum.NodeID                       { return testNodeID }
+func (n *testNode) Now() mono.Time                            { return mono.Time(time.Since(n.born)) + 1 }
+func (n *testNode) TimeOfDay() table.Wall                     { return 1_800_000_000_000_000 }
+func (n *testNode) Incarnation() quorum.Boot                  { return 1 }
+func (n *testNode) Meta() *meta.State                         { return n.routes.State }
+func (n *testNode) Confirmed() bool                           { return true }
+func (n *testNode) Routes() *meta.Routes                      { return n.routes }
+func (*testNode) Holdings() table.Holdings                    { return table.Holdings{} }
+func (n *testNode) Prefetch([]table.Hint)                     {}
+func (n *testNode) LookUp([]table.Lookup, kv.Pass, mono.Time) {}
+func (n *testNode) Read(int, *kv.Txn, kv.Op) bool             { return false }
 
 func (n *testNode) Submit(requests []*kv.Request) {
 	n.mu.Lock()
@@ -129,15 +130,15 @@ func (n *testNode) Submit(requests []*kv.Request) {
 
 // apply reports false if the request has met a mark.
 func (n *testNode) apply(req *kv.Request) bool {
-	table := &n.tables[slot.Ensemble(req.Slot, testEnsembles)]
+	keys := &n.tables[slot.Ensemble(req.Slot, testEnsembles)]
 	var tx kv.Txn
-	tx.Begin(kv.Basis{Keys: table, Erasures: &n.erasures, Next: n.seq + 1, Now: kv.Times{Wall: 1_800_000_000_000_000}})
+	tx.Begin(kv.Basis{Keys: keys, Erasures: &n.erasures, Next: n.seq + 1, Now: table.Times{Wall: 1_800_000_000_000_000}})
 	if req.Op.Run(&tx); tx.Blocked() {
 		return false
 	}
 	for _, change := range tx.Changes() {
 		n.seq = tx.Version()
-		table.Apply(change)
+		keys.Apply(change)
 		if change.Deletes() {
 			*n.erasures.Of(change.Key) = n.seq
 		}

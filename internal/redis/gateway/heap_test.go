@@ -18,8 +18,8 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/base/wait"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 	"github.com/brightgate/tutti/internal/redis/resp"
@@ -35,7 +35,7 @@ type watchedNode struct {
 	*testNode
 	hub   *watch.Hub
 	feed  *watch.Feed
-	table *kv.Table
+	table *table.Table
 }
 
 func startWatchedNode(t *testing.T) (*watchedNode, *Gateway) {
@@ -65,7 +65,7 @@ func (n *watchedNode) Hub() *watch.Hub { return n.hub }
 func (n *watchedNode) Watch(q *watch.Query) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.feed.Admit(q, n.table, nil, n.seq, kv.Times{})
+	n.feed.Admit(q, n.table, nil, n.seq, table.Times{})
 	n.feed.Commit(n.seq)
 }
 
@@ -74,11 +74,11 @@ func (n *watchedNode) put(name any, value []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.seq++
-	change := kv.Entry{Key: fmt.Append(nil, watchedPrefix, name)}
+	change := table.Entry{Key: fmt.Append(nil, watchedPrefix, name)}
 	if value != nil {
 		change.Value, change.Version = value, n.seq
 	}
-	n.feed.Write(n.seq, []kv.Entry{change}, n.table, nil, kv.Times{})
+	n.feed.Write(n.seq, []table.Entry{change}, n.table, nil, table.Times{})
 	n.table.Apply(change)
 	n.feed.Applied(n.table, nil, nil, 1)
 	n.feed.Commit(n.seq)

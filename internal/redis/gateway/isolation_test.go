@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 )
 
@@ -105,7 +106,7 @@ func TestNoFailedWatchLetsItsTransactionApply(t *testing.T) {
 	}
 	transaction("WATCH", "ERR wrong number...")
 	transaction("WATCH k other", "CROSSSLOT...")
-	transaction("WATCH {k}"+strings.Repeat("x", kv.MaxKeyBytes), "ERR a key may hold...")
+	transaction("WATCH {k}"+strings.Repeat("x", table.MaxKeyBytes), "ERR a key may hold...")
 	transaction("WATCH"+strings.Repeat(" k", command.MaxKeys+1), "ERR a command may name...")
 	transaction("TUTTI.BY clock 1 WATCH k", "ERR this is a gateway...")
 	n.always(kv.NoQuorum)

@@ -58,7 +58,7 @@ type line struct {
 	obstacle error
 	// costly is set once the line has had a command that is not ordinary. Each of its runs then needs a place.
 	costly bool
-	place  place
+	place  permit
 	// launched is a time by which the writes of the run had been cleared.
 	launched   mono.Time
 	announcing announcing

@@ -99,7 +99,7 @@ func TestAWriteThatMayHaveAppliedGetsItsSavedReplyOrATimeout(t *testing.T) {
 
 func TestAWriteInDoubtGainsNoTimeBeyondHalfOfItsKeep(t *testing.T) {
 	began, g := time.Now(), &Gateway{pauses: newPauseWatch(discard)}
-	f := &resp.Forwarded{Arrived: began, Doubt: admission.Doubt{Keep: 10 * time.Second}}
+	f := &resp.Forwarded{Arrived: began, Doubt: admission.RetryState{Keep: 10 * time.Second}}
 	f.Doubt.Sending(g.pauses.instant(began))
 	f.Doubt.Raise()
 	l := &line{caller: &caller{gateway: g}, answered: began.Add(11 * time.Second)}

@@ -10,7 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/admission"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -94,7 +94,7 @@ func decodeItems(reply any, keys []string) ([]client.Item, error) {
 }
 
 // Wait implements resp.Upstream. Only the last read, which follows the wait, has the usual limit.
-func (c *caller) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+func (c *caller) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]table.Entry, *wire.Error) {
 	ctx, cancel := context.WithDeadline(ctx, end.Add(answerWithin))
 	defer cancel()
 	cluster, refusal := c.cluster(ctx)
@@ -123,9 +123,9 @@ func (c *caller) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]
 	if err != nil {
 		return nil, notApplied(err)
 	}
-	var entries []kv.Entry
+	var entries []table.Entry
 	for _, item := range items {
-		entries = append(entries, kv.Entry{Value: item.Value, Version: kv.Seq(item.Version)})
+		entries = append(entries, table.Entry{Value: item.Value, Version: table.Seq(item.Version)})
 	}
 	return entries, nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -27,7 +28,7 @@ const (
 	fakeEnsembles                 = 4
 	fakeNow         mono.Time     = 1000
 	fakeIncarnation quorum.Boot   = 0xabcdef0123456789
-	fakeTimeOfDay   kv.Wall       = 1_800_000_000_000_000
+	fakeTimeOfDay   table.Wall    = 1_800_000_000_000_000
 	patienceOfTest                = 30 * time.Second
 )
 
@@ -36,9 +37,9 @@ type fakeNode struct {
 	elections uint64
 	mu        sync.Mutex
 	routes    *meta.Routes
-	tables    [fakeEnsembles]kv.Table
-	erasures  kv.Erasures
-	seq       kv.Seq
+	tables    [fakeEnsembles]table.Table
+	erasures  table.Erasures
+	seq       table.Seq
 	waiting   []fakeRequest
 	stalled   bool
 	outcome   kv.Outcome // unless Done, the fate of every request
@@ -48,7 +49,7 @@ type fakeNode struct {
 	// afterRead, unless nil, is called with mu held.
 	afterRead func()
 	// declines, unless nil, is asked about each lookup, with mu held.
-	declines func(*kv.Lookup) bool
+	declines func(*table.Lookup) bool
 	// passed is added to its clock.
 	passed atomic.Int64
 	// nows counts the readings of that.
@@ -97,7 +98,7 @@ func (n *fakeNode) pending() (count int) {
 }
 
 func (n *fakeNode) Self() quorum.NodeID      { return self }
-func (n *fakeNode) TimeOfDay() kv.Wall       { return fakeTimeOfDay }
+func (n *fakeNode) TimeOfDay() table.Wall    { return fakeTimeOfDay }
 func (n *fakeNode) Incarnation() quorum.Boot { return fakeIncarnation }
 func (n *fakeNode) Meta() *meta.State        { return n.Routes().State }
 
@@ -112,25 +113,25 @@ func (n *fakeNode) Routes() (r *meta.Routes) {
 }
 
 func (n *fakeNode) basis(ensemble int) kv.Basis {
-	return kv.Basis{Epoch: 1 + n.elections, Keys: &n.tables[ensemble], Erasures: &n.erasures, Next: n.seq + 1, Now: kv.Times{Wall: fakeTimeOfDay}}
+	return kv.Basis{Epoch: 1 + n.elections, Keys: &n.tables[ensemble], Erasures: &n.erasures, Next: n.seq + 1, Now: table.Times{Wall: fakeTimeOfDay}}
 }
 
-func (n *fakeNode) Holdings() kv.Holdings {
-	return kv.Holdings{Keys: 7, Timers: 2, Ensembles: 3, Bytes: 3 << 20, Limit: 1 << 30}
+func (n *fakeNode) Holdings() table.Holdings {
+	return table.Holdings{Keys: 7, Timers: 2, Ensembles: 3, Bytes: 3 << 20, Limit: 1 << 30}
 }
 
-func (n *fakeNode) Prefetch([]kv.Hint) {}
+func (n *fakeNode) Prefetch([]table.Hint) {}
 
 // LookUp knows no slots, so a request that waits holds up all of its ensemble.
-func (n *fakeNode) LookUp(lookups []kv.Lookup, _ kv.Pass, _ mono.Time) {
+func (n *fakeNode) LookUp(lookups []table.Lookup, _ kv.Pass, _ mono.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for i := range lookups {
 		l := &lookups[i]
-		l.Hash(new(kv.Hasher))
+		l.Hash(new(table.Hasher))
 		waits := slices.ContainsFunc(n.waiting, func(r fakeRequest) bool { return slot.Ensemble(r.slot, fakeEnsembles) == int(l.Ensemble) })
 		if n.outcome == kv.Done && n.routes.Leaders[l.Ensemble].Node == self && !waits && (n.declines == nil || !n.declines(l)) {
-			n.tables[l.Ensemble].Find(l, kv.Warrant{LeasedUntil: mono.Never, Committed: n.seq})
+			n.tables[l.Ensemble].Find(l, table.Warrant{LeasedUntil: mono.Never, Committed: n.seq})
 			l.Finish(fakeNow, 0, fakeTimeOfDay)
 		}
 	}

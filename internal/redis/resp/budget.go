@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -21,7 +21,7 @@ const (
 	// its input, its backlog of replies, its transaction, and any one reply.
 	allowance = 16 << 10
 	// burst is the input buffer for one value of the largest size.
-	burst = 2 * kv.MaxValueBytes
+	burst = 2 * table.MaxValueBytes
 
 	// processorShare is the part of the processors that scripts, snapshots and the like may take.
 	processorShare = 0.25
@@ -62,7 +62,7 @@ type resources struct {
 	brake *fair.Brake
 	// gathering is for all writes on a node.
 	gathering gathering
-	couriers  couriers
+	couriers  replyWriters
 }
 
 // Burdened is a Backend that can tell when it is not keeping up. Fixed prices cannot know how fast
@@ -253,7 +253,7 @@ const hugePrice, hugeRate = 50 * time.Millisecond, 0.125
 
 // priceOfHuge is what a write of the given price pays among the huge ones.
 func priceOfHuge(price time.Duration) time.Duration {
-	return min(price, kv.MaxWriteBytes*perWrittenByte) - hugePrice
+	return min(price, table.MaxWriteBytes*perWrittenByte) - hugePrice
 }
 
 func priceOf(amount, free int, each time.Duration) time.Duration {

@@ -13,7 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/auth"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -138,7 +138,7 @@ func TestLargeWritesWaitWhileTheNodeIsBehind(t *testing.T) {
 	f.admit(far)
 	c := f.newClient(near)
 	// The pause before this write is longer than a request may wait, since the store has only just been busy.
-	value := strings.Repeat("v", kv.MaxValueBytes)
+	value := strings.Repeat("v", table.MaxValueBytes)
 	large := encode("MSET", "a", value, "{a}2", value, "{a}3", value, "{a}4", value)
 	node.behind.Store(true)
 	node.with(func() { node.afterRead = func() { f.delay(f.resources.store, time.Millisecond) } })
@@ -219,7 +219,7 @@ func TestEveryCostlyRequestWaitsForTimeAndIsRefusedUnapplied(t *testing.T) {
 
 func TestAHugeWriteWaitsApartFromSmallerOnes(t *testing.T) {
 	f := start(t, Config{})
-	c, value := f.dial(), strings.Repeat("v", kv.MaxValueBytes)
+	c, value := f.dial(), strings.Repeat("v", table.MaxValueBytes)
 	f.exhaust(f.resources.hugeWrites)
 	go c.Write(slices.Concat(encode("MSET", "a", value, "{a}2", value, "{a}3", value), encode("SET", "b", value), encode("EXISTS", "a")))
 	c.expect("NOTAPPLIED too many scripts or large requests...", "OK", "0")
@@ -229,7 +229,7 @@ func TestAHugeWriteThatIsLateDoesNotDelayItsRepeat(t *testing.T) {
 	f := start(t, Config{})
 	c, request := f.dial(), []string{"TUTTI.BY", "abcdef0123456789", "2000", "MSET"}
 	for i := range 7 {
-		request = append(request, fmt.Sprint("{a}", i), strings.Repeat("v", kv.MaxValueBytes))
+		request = append(request, fmt.Sprint("{a}", i), strings.Repeat("v", table.MaxValueBytes))
 	}
 	// Its deadline passes during the second run, which is the last before it waits among the huge ones.
 	runs := 0
@@ -266,7 +266,7 @@ func (f *fixture) changeAfterEachRead(keys ...string) {
 		f.node.afterRead = func() {
 			f.node.seq++
 			for _, key := range keys {
-				e := kv.Entry{Key: []byte(key), Value: fmt.Append(nil, f.node.seq), Version: f.node.seq}
+				e := table.Entry{Key: []byte(key), Value: fmt.Append(nil, f.node.seq), Version: f.node.seq}
 				f.node.tables[slot.Ensemble(slot.Of(key), fakeEnsembles)].Apply(e)
 			}
 		}
@@ -303,11 +303,11 @@ func TestAWatchedKeyThatChangesBeforeTheFreezeStopsTheTransaction(t *testing.T) 
 	c.expect("QUEUED")
 	// The script reads twice, and its check is the third read.
 	f.node.with(func() {
-		reads, table := 0, &f.node.tables[slot.Ensemble(slot.Of("a"), fakeEnsembles)]
+		reads, keys := 0, &f.node.tables[slot.Ensemble(slot.Of("a"), fakeEnsembles)]
 		f.node.afterRead = func() {
 			reads++
 			if key, changes := map[int]string{2: "a", 3: "{a}watched"}[reads]; changes {
-				table.Apply(kv.Entry{Key: []byte(key), Value: []byte("new"), Version: 1})
+				keys.Apply(table.Entry{Key: []byte(key), Value: []byte("new"), Version: 1})
 			}
 		}
 	})
@@ -349,7 +349,7 @@ func TestNoOneRequestIsPricedBeyondThePatienceOfOthers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, Config{})
-			greedy, value := f.dial(), strings.Repeat("v", kv.MaxValueBytes)
+			greedy, value := f.dial(), strings.Repeat("v", table.MaxValueBytes)
 			greedy.do("SET", "a", value)
 			greedy.expect("OK")
 			go greedy.Write(c.request)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -44,10 +45,10 @@ type executor interface {
 	// flushAll deletes every key that it can reach.
 	flushAll() *wire.Error
 	// timeOfDay returns the fleet's.
-	timeOfDay() (kv.Wall, *wire.Error)
+	timeOfDay() (table.Wall, *wire.Error)
 	// wait returns the keys' entries, for answerWait, once one of them differs, or nil if none does at the end.
-	wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error)
-	answerWait(entries []kv.Entry) *wire.Error
+	wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]table.Entry, *wire.Error)
+	answerWait(entries []table.Entry) *wire.Error
 
 	// prepareLogin returns the check of a password, to be made when it is the client's turn. The check's
 	// error is the reply if it gives no grant.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -23,7 +24,7 @@ type flush uint64
 
 // run returns the place in the ensemble at which to go on, or zero at its end.
 func (f flush) run(tx *kv.Txn) (next int) {
-	next, _ = tx.Scan(int(f%ScanPlaces), keysPerFlush, func(e kv.Entry) { tx.Delete(e.Key) })
+	next, _ = tx.Scan(int(f%ScanPlaces), keysPerFlush, func(e table.Entry) { tx.Delete(e.Key) })
 	_ = tx.TakeRefusal() // Saved replies stay, and so does a pool until its claims have gone.
 	return next
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -41,7 +42,7 @@ type Passage interface {
 	// Requests that share a slot take effect in the order in which it, Bundle and Span were given them.
 	Forward(requests []*Forwarded)
 	// Wait returns the keys' values and versions as soon as one differs, or nil if none does at the end. Every request must have finished.
-	Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error)
+	Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]table.Entry, *wire.Error)
 	// Close is called when the connection ends, with every request finished.
 	Close()
 }
@@ -58,7 +59,7 @@ type Upstream interface {
 	// Expect says whether the input in hand has only reads, as far as it has been parsed. It returns how long those must wait.
 	Expect(onlyReads bool) time.Duration
 	// TimeOfDay returns the fleet's.
-	TimeOfDay(arrived time.Time) (kv.Wall, *wire.Error)
+	TimeOfDay(arrived time.Time) (table.Wall, *wire.Error)
 	// CutOff comes before the socket is closed with requests unfinished. It alone may be called on any goroutine.
 	CutOff()
 
@@ -86,7 +87,7 @@ type Forwarded struct {
 	RESP3  bool
 	// Scripted is set if it has a script, whose cost cannot be told beforehand.
 	Scripted bool
-	Doubt    admission.Doubt
+	Doubt    admission.RetryState
 	// Encoded is the command as TUTTI.RELAY takes it, in Args bulk strings.
 	Encoded []byte
 	Args    int
@@ -105,7 +106,7 @@ type Forwarded struct {
 	watch *command.Watch
 	// onTurn, unless nil, is started once all earlier replies have been sent. It belongs to replies.
 	onTurn func()
-	volley *volley // or nil
+	volley *replyBatch // or nil
 
 	// A busy gateway mostly waits for memory. So all that an ordinary command needs is in one piece,
 	// which can be fetched at once.
@@ -138,7 +139,7 @@ func (f *Forwarded) recycle() {
 	f.Encoded, f.Uses, f.Ticket = nil, nil, nil
 	f.watch = nil
 	f.reserved = 0
-	f.Doubt = admission.Doubt{}
+	f.Doubt = admission.RetryState{}
 	spareForwarded.Put(f)
 }
 
@@ -504,7 +505,7 @@ func (g *forwarder) dbsize() *wire.Error {
 
 func (g *forwarder) scan(cursor uint64, o scanOptions, options command.Args) *wire.Error {
 	// The options are passed on as they are. No sensible ones come near these bounds.
-	const mostOptions, longestOption = 64, kv.MaxKeyBytes
+	const mostOptions, longestOption = 64, table.MaxKeyBytes
 	tooLong := func(option []byte) bool { return len(option) > longestOption }
 	if len(options) > mostOptions || slices.ContainsFunc(options, tooLong) {
 		return errForwardSize

@@ -19,11 +19,11 @@ type gathering struct {
 
 	mu sync.Mutex
 	// open is the party that may still be joined, or nil.
-	open *party
+	open *submitBatch
 }
 
-// A party is requests of different connections that are submitted together.
-type party struct {
+// A submitBatch is requests of different connections that are submitted together.
+type submitBatch struct {
 	// requests is covered by the gathering's lock while the party is open.
 	requests []*kv.Request
 	once     sync.Once
@@ -37,7 +37,7 @@ const (
 
 // join is Backend.Submit for a lone request, or for none after some with More. In a crowd, that is put off until the
 // goroutines that are ready have run. It then returns a party, which the connection must submit before it runs anything else.
-func (g *gathering) join(s *Server, lone []*kv.Request) *party {
+func (g *gathering) join(s *Server, lone []*kv.Request) *submitBatch {
 	g.mu.Lock()
 	if g.open == nil && !g.crowded(s) {
 		g.mu.Unlock()
@@ -45,7 +45,7 @@ func (g *gathering) join(s *Server, lone []*kv.Request) *party {
 		return nil
 	}
 	if g.open == nil {
-		p := &party{requests: make([]*kv.Request, 0, largestParty)}
+		p := &submitBatch{requests: make([]*kv.Request, 0, largestParty)}
 		g.open = p
 		go func() {
 			runtime.Gosched()
@@ -66,7 +66,7 @@ func (g *gathering) join(s *Server, lone []*kv.Request) *party {
 }
 
 // submit returns when the party has been submitted, by whichever goroutine came first.
-func (g *gathering) submit(s *Server, p *party) {
+func (g *gathering) submit(s *Server, p *submitBatch) {
 	p.once.Do(func() {
 		g.mu.Lock()
 		if g.open == p {

@@ -46,7 +46,7 @@ func TestNoRequestOvertakesOneThatWasLeftToAParty(t *testing.T) {
 func TestAnErrandThatBlocksHoldsUpNoOther(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(*testing.T) {
-		var c couriers
+		var c replyWriters
 		var begun sync.WaitGroup
 		errands := make([]errand, 100)
 		begun.Add(len(errands))

@@ -16,7 +16,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 )
 
@@ -33,7 +33,7 @@ func (n *watchedNode) Hub() *watch.Hub { return n.hub }
 
 func (n *watchedNode) Watch(q *watch.Query) {
 	n.with(func() {
-		n.feed.Admit(q, &n.tables[watchedEnsemble], nil, n.seq, kv.Times{})
+		n.feed.Admit(q, &n.tables[watchedEnsemble], nil, n.seq, table.Times{})
 		n.feed.Commit(n.seq)
 		n.hub.Deliver()
 	})
@@ -42,10 +42,10 @@ func (n *watchedNode) Watch(q *watch.Query) {
 func (n *watchedNode) put(key string, value []byte) {
 	n.with(func() {
 		n.seq++
-		table, change := &n.tables[watchedEnsemble], kv.Entry{Key: []byte(key), Value: value, Version: n.seq}
-		n.feed.Write(n.seq, []kv.Entry{change}, table, nil, kv.Times{})
-		table.Apply(change)
-		n.feed.Applied(table, nil, nil, 1)
+		keys, change := &n.tables[watchedEnsemble], table.Entry{Key: []byte(key), Value: value, Version: n.seq}
+		n.feed.Write(n.seq, []table.Entry{change}, keys, nil, table.Times{})
+		keys.Apply(change)
+		n.feed.Applied(keys, nil, nil, 1)
 		n.feed.Commit(n.seq)
 		n.hub.Mark(fakeNow, func(*watch.Feed) mono.Time { return 0 })
 	})
@@ -75,7 +75,7 @@ func always(parts ...[]byte) func(int) []byte {
 }
 
 func appetites() []appetite {
-	megabyte := make([]byte, kv.MaxValueBytes)
+	megabyte := make([]byte, table.MaxValueBytes)
 	large, longKey := string(megabyte), "{a}"+strings.Repeat("k", 200)
 	overwrite := func(n *watchedNode) { n.put("{a}large", megabyte) }
 	stream := func(prefix string) []byte {
@@ -125,7 +125,7 @@ func TestTheHeapStaysWithinWhatIsCharged(t *testing.T) {
 				node := &watchedNode{fakeNode: newFakeNode(), hub: watch.NewHub(func() {})}
 				node.feed = node.hub.NewFeed(0)
 				node.giveAway(slot.Ensemble(slot.Of("b"), fakeEnsembles))
-				node.put("{a}large", make([]byte, kv.MaxValueBytes))
+				node.put("{a}large", make([]byte, table.MaxValueBytes))
 				node.put("{a}medium", make([]byte, 1500))
 				node.put("{a}small", make([]byte, 100))
 				for i := range 1000 {

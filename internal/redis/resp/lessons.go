@@ -39,7 +39,7 @@ type lessons struct {
 	// routes is nil until a command has been forwarded. It is the node's as of since.
 	routes *meta.Routes
 	since  time.Time
-	bySlot map[int]lesson
+	bySlot map[int]stickyRedirect
 	swept  time.Time
 	// listened is for how long the connection has waited for input since it was first redirected.
 	listened time.Duration
@@ -48,7 +48,7 @@ type lessons struct {
 	adriftAt time.Time
 }
 
-type lesson struct {
+type stickyRedirect struct {
 	to       quorum.NodeID
 	began    time.Time
 	lastUsed lastRedirect
@@ -56,7 +56,7 @@ type lesson struct {
 }
 
 // holds reports whether the lesson's redirect is still the one to give.
-func (l lesson) holds(route meta.Route, now time.Time) bool {
+func (l stickyRedirect) holds(route meta.Route, now time.Time) bool {
 	if l.adrift {
 		return route.Adrift && now.Sub(l.began) < choiceLasts
 	}
@@ -64,7 +64,7 @@ func (l lesson) holds(route meta.Route, now time.Time) bool {
 }
 
 // lapsed reports whether the slot may be served again. It must be in the end, since the node that the lesson names may have died.
-func (l lesson) lapsed(c *conn, route meta.Route) bool {
+func (l stickyRedirect) lapsed(c *conn, route meta.Route) bool {
 	return !l.holds(route, c.forwarder.received) && l.lastUsed.isPast(c)
 }
 
@@ -80,7 +80,7 @@ func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 	mayRedirect := mayBeRedirected(c)
 	if bound && (l.lapsed(c, route) || !mayRedirect && l.lastUsed.isPast(c)) {
 		delete(all.bySlot, at)
-		l, bound = lesson{}, false
+		l, bound = stickyRedirect{}, false
 	}
 	if route.Adrift && !now.Equal(all.adriftAt) {
 		all.refers, all.adriftAt = !all.refers && !all.adriftAt.IsZero(), now
@@ -89,7 +89,7 @@ func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 	case bound:
 	case route.Adrift:
 		if mayRedirect && all.refers && node.Confirmed() && all.haveRoom(c, routes) {
-			l = lesson{to: otherPeer(routes, at, node.Self(), rand.Int()), began: now, adrift: true}
+			l = stickyRedirect{to: otherPeer(routes, at, node.Self(), rand.Int()), began: now, adrift: true}
 		}
 	case !away:
 	case !takesAnnouncements(routes, at) && !mayRedirect:
@@ -111,7 +111,7 @@ func (all *lessons) check(c *conn, routes *meta.Routes, at int) *wire.Error {
 		return errLessonEnding
 	}
 	if all.bySlot == nil {
-		all.bySlot = make(map[int]lesson)
+		all.bySlot = make(map[int]stickyRedirect)
 	}
 	l.lastUsed = redirectedNow(c)
 	all.bySlot[at] = l
@@ -165,7 +165,7 @@ func isBulky(c *conn) bool {
 
 func (all *lessons) haveRoom(c *conn, routes *meta.Routes) bool {
 	if now := c.forwarder.received; len(all.bySlot) >= mostLessons && now.Sub(all.swept) > quietAfterRedirect {
-		maps.DeleteFunc(all.bySlot, func(at int, l lesson) bool { return l.lapsed(c, routeOf(routes, at)) })
+		maps.DeleteFunc(all.bySlot, func(at int, l stickyRedirect) bool { return l.lapsed(c, routeOf(routes, at)) })
 		all.swept = now
 	}
 	return len(all.bySlot) < mostLessons

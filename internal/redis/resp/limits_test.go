@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/auth"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func TestSizes(t *testing.T) {
 	c := start(t, Config{}).dial()
-	key, value := strings.Repeat("k", kv.MaxKeyBytes), strings.Repeat("v", kv.MaxValueBytes)
+	key, value := strings.Repeat("k", table.MaxKeyBytes), strings.Repeat("v", table.MaxValueBytes)
 	go c.Write(slices.Concat(encode("SET", key+"k", "v"), encode("SET", key, value+"v"),
 		encode("SET", key, value), encode("MGET", key, key), []byte("*2\r\n$3\r\nGET\r\n$99999999\r\n")))
 	c.expect("ERR a key may hold at most ...", "ERR a value may hold at most ...", "OK", "["+value+" "+value+"]",
@@ -96,7 +96,7 @@ func pendingWritesAreBounded(t *testing.T, greeting string) {
 
 func TestTransactionsAreBounded(t *testing.T) {
 	c := start(t, Config{}).dial()
-	write := encode("SET", "a", strings.Repeat("v", kv.MaxValueBytes))
+	write := encode("SET", "a", strings.Repeat("v", table.MaxValueBytes))
 	go c.Write(slices.Concat(encode("MULTI"), bytes.Repeat(write, 16), encode("EXEC")))
 	c.expect(slices.Concat([]string{"OK"}, slices.Repeat([]string{"QUEUED"}, 15), []string{"ERR the transaction is too large", "EXECABORT ..."})...)
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/brightgate/tutti/internal/network/auth"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -16,9 +16,9 @@ type lookahead struct {
 	requests []parsed
 	// These are of all the requests, which point into them.
 	args    command.Args
-	hints   []kv.Hint
-	lookups []kv.Lookup
-	sought  []kv.Sought
+	hints   []table.Hint
+	lookups []table.Lookup
+	sought  []table.Sought
 	// outdated has the slots whose lookups may no longer be used.
 	outdated slotSet
 }
@@ -32,8 +32,8 @@ type parsed struct {
 	slot    int
 	refusal *wire.Error
 	// At most one of hints and lookup is set.
-	hints  []kv.Hint
-	lookup *kv.Lookup
+	hints  []table.Hint
+	lookup *table.Lookup
 	// alone is set if call is all that the request runs, and is one of package command's.
 	alone bool
 	// listing is that of call, or zero unless the call's reply is all of the request's. That reply is free up to a
@@ -89,7 +89,7 @@ const argBytes = 24
 
 var lookaheads = sync.Pool{New: func() any {
 	return &lookahead{requests: make([]parsed, 0, aheadRequests), args: make(command.Args, 0, aheadArgs),
-		lookups: make([]kv.Lookup, 0, aheadRequests), sought: make([]kv.Sought, 0, aheadArgs)}
+		lookups: make([]table.Lookup, 0, aheadRequests), sought: make([]table.Sought, 0, aheadArgs)}
 }}
 
 func newLookahead() *lookahead { return lookaheads.Get().(*lookahead) }

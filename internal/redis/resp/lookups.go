@@ -3,8 +3,8 @@ package resp
 import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/auth"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // This file is the short path of GET, MGET and CAS.GET on a node. All those of a lookahead are looked up together,
@@ -34,7 +34,7 @@ func (l *local) prepare(a *lookahead) {
 	c := l.conn
 	backend := c.server.Backend
 	cluster := backend.Meta().Cluster
-	hasher := kv.NewHasher(cluster.Secret)
+	hasher := table.NewHasher(cluster.Secret)
 	// The requests of one slot take effect in order, so no lookup may follow one that has yet to run.
 	var awaited slotSet
 	for _, req := range l.unsent {
@@ -79,11 +79,11 @@ func (a *lookahead) addLookup(p *parsed, id quorum.EnsembleID) bool {
 	return true
 }
 
-func (a *lookahead) addHints(p *parsed, id quorum.EnsembleID, hasher kv.Hasher) {
+func (a *lookahead) addHints(p *parsed, id quorum.EnsembleID, hasher table.Hasher) {
 	first := len(a.hints)
 	for key := range p.call.Keys() {
 		a.hints = append(a.hints, hasher.Hint(id, key, p.call.Spec.Writes))
-		if len(a.hints) == first+kv.HintsPerRequest {
+		if len(a.hints) == first+table.HintsPerRequest {
 			break
 		}
 	}

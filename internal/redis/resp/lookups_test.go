@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/base/slot"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 func TestPlainReadsNeedNoTransaction(t *testing.T) {
@@ -54,10 +54,10 @@ func TestAReadShowsNoLessThanTheOneBeforeIt(t *testing.T) {
 	c := f.dial()
 	c.script("SET {a}1 old => OK")
 	f.node.with(func() {
-		f.node.declines = func(l *kv.Lookup) bool {
+		f.node.declines = func(l *table.Lookup) bool {
 			// Another client's write comes after the second lookup, and before the first request is run.
 			if string(l.Keys[0].Key) == "{a}3" {
-				f.node.tables[l.Ensemble].Apply(kv.Entry{Key: []byte("{a}1"), Value: []byte("new"), Version: 1})
+				f.node.tables[l.Ensemble].Apply(table.Entry{Key: []byte("{a}1"), Value: []byte("new"), Version: 1})
 			}
 			return len(l.Keys) == 2
 		}
@@ -74,7 +74,7 @@ func BenchmarkReadsOfASale(b *testing.B) {
 	for range rows * seats / 3 {
 		key := []byte(name(random.IntN(rows), random.IntN(seats)))
 		f.node.seq++
-		f.node.tables[slot.Ensemble(slot.Of(key), fakeEnsembles)].Apply(kv.Entry{Key: key, Value: make([]byte, 32), Version: f.node.seq})
+		f.node.tables[slot.Ensemble(slot.Of(key), fakeEnsembles)].Apply(table.Entry{Key: key, Value: make([]byte, 32), Version: f.node.seq})
 	}
 	var batches [64][]byte
 	for i := range len(batches) * depth {

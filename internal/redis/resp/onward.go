@@ -16,6 +16,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -112,7 +113,7 @@ func (p *latePassage) Forward(requests []*Forwarded) {
 }
 
 // Wait implements Passage.
-func (p *latePassage) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+func (p *latePassage) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]table.Entry, *wire.Error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.opened().Wait(ctx, end, seen)

@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -108,7 +109,7 @@ func (g *fakeGateway) CutOff()                                           {}
 func (g *fakeGateway) Close()                                            {}
 func (g *fakeGateway) Logout()                                           {}
 
-func (g *fakeGateway) Wait(ctx context.Context, end time.Time, _ []watch.Seen) ([]kv.Entry, *wire.Error) {
+func (g *fakeGateway) Wait(ctx context.Context, end time.Time, _ []watch.Seen) ([]table.Entry, *wire.Error) {
 	wait.For(ctx, time.Until(end))
 	return nil, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -236,7 +237,7 @@ func (l *local) countEnsemble(args command.Args) *wire.Error {
 	if parseErr != nil {
 		return command.ErrInteger
 	}
-	var census kv.Census
+	var census table.Census
 	err := l.surveyOne(number, func(tx *kv.Txn) { census = tx.Census() })
 	if err != nil {
 		return err
@@ -259,7 +260,7 @@ func (l *local) scanEnsemble(args command.Args) *wire.Error {
 	var next int
 	err = l.surveyOne(cursor/ScanPlaces, func(tx *kv.Txn) {
 		keys = keys[:0]
-		next, _ = o.names(tx, c).Scan(int(cursor%ScanPlaces), o.count, func(e kv.Entry) { keys = append(keys, e.Key) })
+		next, _ = o.names(tx, c).Scan(int(cursor%ScanPlaces), o.count, func(e table.Entry) { keys = append(keys, e.Key) })
 	})
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -75,7 +76,7 @@ func (o *operation) exec(tx *kv.Txn) bool {
 	}
 	o.toll.end(tx, o.writes, length)
 	// The first value is free, so that any one key can be read however short memory is.
-	weight := copied + max(shared-kv.MaxValueBytes, 0)
+	weight := copied + max(shared-table.MaxValueBytes, 0)
 	if _, isScripted := o.body.(*attempt); isScripted {
 		weight = copied + shared // A script's reply shares nothing with the stored keys.
 	}
@@ -261,7 +262,7 @@ var failures = [...]*wire.Error{
 	kv.HungUp:     wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes"),
 	kv.NoQuorum:   wire.Errorf(wire.ClusterDown, "too few of the slot's peers can be reached; see tutti status"),
 	kv.Full:       wire.Errorf(wire.OutOfMemory, "the node is out of memory or disk space; reads and deletes still work"),
-	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", kv.MaxWriteBytes),
+	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", table.MaxWriteBytes),
 	kv.Undecided:  wire.Errorf(wire.TryAgain, wire.Undecided),
 	kv.OverBudget: wire.Errorf(wire.OutOfMemory, "this client's share of the room for saved replies is used up; try again when some have ended, and give a shorter KEEP"),
 	kv.Closed:     errClosed,

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 )
 
@@ -61,7 +61,7 @@ func TestAClientCannotKeepAReplyBySippingAtIt(t *testing.T) {
 
 func TestRepliesAreBounded(t *testing.T) {
 	f := start(t, Config{BufferBytes: 8 << 20, Patience: time.Hour})
-	c, value := f.dial().introduced(), strings.Repeat("v", kv.MaxValueBytes)
+	c, value := f.dial().introduced(), strings.Repeat("v", table.MaxValueBytes)
 	c.Write(encode("SET", "a", value))
 	c.expect("OK")
 	for values, refusal := range map[int]string{33: "ERR the reply would exceed ...", 20: "NOTAPPLIED ..."} {

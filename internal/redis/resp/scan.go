@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -62,7 +63,7 @@ func (r *reader) survey(ensembles int, surveys ...*survey) (waited bool, err *wi
 			finished.Done()
 		}})
 	}
-	for batch := range slices.Chunk(requests, submitBatch) {
+	for batch := range slices.Chunk(requests, mostSubmitted) {
 		r.server.Backend.Submit(batch)
 	}
 	finished.Wait()
@@ -83,11 +84,11 @@ func (l *local) dbsize() *wire.Error {
 	c.settle()
 	leaders := c.server.Backend.Routes().Leaders
 	var surveys []*survey
-	var censuses []kv.Census
+	var censuses []table.Census
 	for ensemble, leader := range leaders {
 		if leader.Node == c.server.Backend.Self() {
 			i := len(censuses)
-			censuses = append(censuses, kv.Census{})
+			censuses = append(censuses, table.Census{})
 			surveys = append(surveys, &survey{ensemble: ensemble, read: func(tx *kv.Txn) { censuses[i] = tx.Census() }})
 		}
 	}
@@ -101,7 +102,7 @@ func (l *local) dbsize() *wire.Error {
 }
 
 // writeCount is charged for its time, since a census may have any number of keys to look at.
-func (l *local) writeCount(censuses ...kv.Census) *wire.Error {
+func (l *local) writeCount(censuses ...table.Census) *wire.Error {
 	c := l.conn
 	m := meter{budget: &c.budget}
 	defer m.settle()
@@ -132,7 +133,7 @@ func parseScanOptions(args command.Args) (scanOptions, *wire.Error) {
 		switch {
 		case len(args) < 2:
 			return o, command.ErrSyntax
-		case wire.Is(args[0], "match") && len(args[1]) <= kv.MaxKeyBytes:
+		case wire.Is(args[0], "match") && len(args[1]) <= table.MaxKeyBytes:
 			o.pattern = args[1]
 		case wire.Is(args[0], "type"):
 			o.none = !wire.Is(args[1], "string")
@@ -197,7 +198,7 @@ func (l *local) writeMatching(cursor uint64, keys [][]byte, o scanOptions) *wire
 
 // ScanPlaces is how many cursors each ensemble has. A cursor is an ensemble's number times
 // ScanPlaces, plus a place in that ensemble's table.
-const ScanPlaces = 1 << kv.MaxDepth
+const ScanPlaces = 1 << table.MaxDepth
 
 // ScanSpan returns the cursors that a SCAN has yet to go through, if it wants the keys of one slot or, with command.NoSlot, of all.
 func ScanSpan(cursor uint64, wanted, ensembles int) (from, end uint64) {
@@ -258,7 +259,7 @@ func (l *local) scan(cursor uint64, o scanOptions, _ command.Args) (err *wire.Er
 			limit, earlier := left, len(keys)
 			read := func(tx *kv.Txn) {
 				keys = keys[:earlier]
-				next, left = o.names(tx, c).Scan(int(cursor%ScanPlaces), limit, func(e kv.Entry) { keys = append(keys, e.Key) })
+				next, left = o.names(tx, c).Scan(int(cursor%ScanPlaces), limit, func(e table.Entry) { keys = append(keys, e.Key) })
 			}
 			waited, err = l.survey(len(routes.Leaders), &survey{ensemble: int(ensemble), read: read})
 			if err != nil {

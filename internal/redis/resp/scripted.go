@@ -123,7 +123,7 @@ func (l *local) tryScripts(slot int, writes bool, t *transaction) (done bool, er
 	switch {
 	case c.terms.shared && !l.brevity.admits(s.began):
 		return true, errCostly
-	case len(l.unsent) > 0 || l.heldBack >= submitBatch:
+	case len(l.unsent) > 0 || l.heldBack >= mostSubmitted:
 		l.submitUnsent() // Earlier requests take effect first.
 	}
 	if c.terms.wouldOvertake() {

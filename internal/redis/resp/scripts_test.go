@@ -16,6 +16,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -99,7 +100,7 @@ func TestAScriptsErrorIsCheckedLikeAnyResult(t *testing.T) {
 		reads := 0
 		f.node.afterRead = func() {
 			if reads++; reads == 2 {
-				f.node.tables[slot.Ensemble(slot.Of("k"), fakeEnsembles)].Apply(kv.Entry{Key: []byte("k"), Value: []byte("new"), Version: 1})
+				f.node.tables[slot.Ensemble(slot.Of("k"), fakeEnsembles)].Apply(table.Entry{Key: []byte("k"), Value: []byte("new"), Version: 1})
 			}
 		}
 	})

@@ -29,6 +29,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/script"
 )
 
@@ -39,7 +40,7 @@ type Backend interface {
 	Now() mono.Time
 	Incarnation() quorum.Boot
 	// TimeOfDay returns the fleet's, or zero if it is not known.
-	TimeOfDay() kv.Wall
+	TimeOfDay() table.Wall
 	Meta() *meta.State
 	// Confirmed reports whether Meta, read afterwards, is known not to come from an old disk.
 	// Until then neither its views nor its revision may be shown.
@@ -47,11 +48,11 @@ type Backend interface {
 	// Routes returns the same pointer until something changes.
 	Routes() *meta.Routes
 	// Holdings holds up writes while it counts.
-	Holdings() kv.Holdings
+	Holdings() table.Holdings
 	// LookUp answers those of some lookups that it can, in order. They had reached this node by the given time.
-	LookUp(lookups []kv.Lookup, pass kv.Pass, arrived mono.Time)
+	LookUp(lookups []table.Lookup, pass kv.Pass, arrived mono.Time)
 	// Prefetch is told what the next few requests will use.
-	Prefetch(hints []kv.Hint)
+	Prefetch(hints []table.Hint)
 	// Read runs op at once, and reports whether it changed nothing and its result is final.
 	// Otherwise nothing has happened, and op must be submitted.
 	Read(slot int, tx *kv.Txn, op kv.Op) bool

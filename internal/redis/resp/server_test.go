@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -273,7 +274,7 @@ func TestPipelineRunsOnBehindAPendingWrite(t *testing.T) {
 
 func TestWhichRequestsMayPassWritesUnderWay(t *testing.T) {
 	f := start(t, Config{})
-	f.node.with(func() { f.node.declines = func(*kv.Lookup) bool { return true } })
+	f.node.with(func() { f.node.declines = func(*table.Lookup) bool { return true } })
 	c := f.dial()
 	expect := func(what string, want bool) {
 		f.node.with(func() {

@@ -7,6 +7,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/metric"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // StageNames lists the parts of a write's time on its leader, in order. It waits to start, behind other requests or
@@ -43,7 +44,7 @@ type insight struct {
 	slowLog slowLog
 	// These two are for INFO.
 	stats    recent[Stats]
-	holdings recent[kv.Holdings]
+	holdings recent[table.Holdings]
 }
 
 // delivered is told of each submitted request, as its reply is about to be sent.

@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -43,8 +44,8 @@ func (o *fakeOnward) Open(login Login, _ netip.Addr, _ *kv.Sender, _ *fair.Accou
 
 func (o *fakeOnward) AwaitWrites(int, time.Time) *wire.Error { return wire.Errorf(wire.Err, "fenced") }
 
-func (o *fakeOnward) Wait(context.Context, time.Time, []watch.Seen) ([]kv.Entry, *wire.Error) {
-	return []kv.Entry{{Value: []byte("forwarded"), Version: 1}}, nil
+func (o *fakeOnward) Wait(context.Context, time.Time, []watch.Seen) ([]table.Entry, *wire.Error) {
+	return []table.Entry{{Value: []byte("forwarded"), Version: 1}}, nil
 }
 
 var bulkHeader = regexp.MustCompile(`\$\d+\r\n`)
@@ -116,7 +117,7 @@ func TestACommandDoesNotOvertakeOneThatWasForwarded(t *testing.T) {
 		f.expectForwarded("SET {f}x 0", "GET a")
 		f.node.with(func() {
 			f.node.routes, f.node.afterRead = leading, func() { reads++ }
-			f.node.declines = func(*kv.Lookup) bool { reads++; return false }
+			f.node.declines = func(*table.Lookup) bool { reads++; return false }
 		})
 		for line := range strings.Lines(later) {
 			c.Write(encode(strings.Fields(line)...))

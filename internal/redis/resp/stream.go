@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -46,7 +47,7 @@ var (
 	errNoWatches = wire.Errorf(wire.Err, "this server cannot watch keys")
 	errNoStream  = wire.Errorf(wire.Err, "send TUTTI.STREAM first")
 	errStreaming = wire.Errorf(wire.Err, "after TUTTI.STREAM, a connection takes only the commands of streams")
-	errPrefix    = wire.Errorf(wire.Err, "a prefix may hold at most %d bytes", kv.MaxKeyBytes)
+	errPrefix    = wire.Errorf(wire.Err, "a prefix may hold at most %d bytes", table.MaxKeyBytes)
 	errGone      = errors.New("the client has gone")
 )
 
@@ -91,7 +92,7 @@ func (l *local) openStream(args command.Args) *wire.Error {
 	if !ok {
 		return errNoWatches
 	}
-	if len(args[1]) > kv.MaxKeyBytes {
+	if len(args[1]) > table.MaxKeyBytes {
 		return errPrefix
 	}
 	_, ensembles, err := c.server.namedEnsemble(0)

@@ -7,13 +7,13 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
-// submitBatch is how many requests may share one turn at the node's lock.
-const submitBatch = 64
+// mostSubmitted is how many requests may share one turn at the node's lock.
+const mostSubmitted = 64
 
 // submitBatchCost ends a batch early when its requests are large.
 const submitBatchCost = 512 << 10
 
-func fillsBatch(requests, cost int) bool { return requests == submitBatch || cost >= submitBatchCost }
+func fillsBatch(requests, cost int) bool { return requests == mostSubmitted || cost >= submitBatchCost }
 
 // submitter gives one connection's requests to the backend, in order and in batches.
 type submitter struct {
@@ -26,7 +26,7 @@ type submitter struct {
 	// heldBack counts the scripts that have been submitted with More since the last submission without.
 	heldBack int
 	// party, unless nil, has the last request of the last input, and may not have been submitted yet.
-	party *party
+	party *submitBatch
 }
 
 func (b *submitter) submitUnsent() {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -54,7 +54,7 @@ func (g *forwarder) subscribe(args command.Args) *wire.Error {
 		if !bytes.HasPrefix(channel, []byte(channelPrefix)) {
 			return errChannel
 		}
-		if len(channel)-len(channelPrefix) > kv.MaxKeyBytes {
+		if len(channel)-len(channelPrefix) > table.MaxKeyBytes {
 			return errPrefix
 		}
 	}

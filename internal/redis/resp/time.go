@@ -1,7 +1,7 @@
 package resp
 
 import (
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -18,7 +18,7 @@ func tellTime(c *conn, _ command.Args) *wire.Error {
 	return err
 }
 
-func (l *local) timeOfDay() (kv.Wall, *wire.Error) {
+func (l *local) timeOfDay() (table.Wall, *wire.Error) {
 	now := l.conn.server.Backend.TimeOfDay()
 	if now == 0 {
 		return 0, errTimeUnknown
@@ -26,7 +26,7 @@ func (l *local) timeOfDay() (kv.Wall, *wire.Error) {
 	return now, nil
 }
 
-func (g *forwarder) timeOfDay() (kv.Wall, *wire.Error) {
+func (g *forwarder) timeOfDay() (table.Wall, *wire.Error) {
 	g.submitUnsent()
 	now, err := g.upstream.TimeOfDay(g.arrival())
 	if err != nil {

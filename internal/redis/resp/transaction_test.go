@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 )
 
@@ -21,7 +22,7 @@ func TestNoRefusedWatchLetsItsTransactionApply(t *testing.T) {
 		"no keys":            "WATCH => ERR wrong number...",
 		"two slots":          "WATCH a b => CROSSSLOT...",
 		"then one that held": "WATCH a b => CROSSSLOT...\nWATCH a => OK",
-		"a long key":         "WATCH " + strings.Repeat("a", kv.MaxKeyBytes+1) + " => ERR a key may hold...",
+		"a long key":         "WATCH " + strings.Repeat("a", table.MaxKeyBytes+1) + " => ERR a key may hold...",
 		"too many keys":      "WATCH" + strings.Repeat(" a", command.MaxKeys+1) + " => ERR a command may name...",
 		"no memory":          "WATCH" + strings.Repeat(" a", command.MaxKeys) + " => NOTAPPLIED...",
 		"no leader":          "WATCH c => NOTAPPLIED...",

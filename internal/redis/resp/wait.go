@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -45,7 +46,7 @@ func parseSeen(args command.Args) ([]watch.Seen, *wire.Error) {
 		if !ok || version < 0 {
 			return nil, errSeenVersion
 		}
-		seen = append(seen, watch.Seen{Key: string(args[i]), Version: kv.Seq(version)})
+		seen = append(seen, watch.Seen{Key: string(args[i]), Version: table.Seq(version)})
 	}
 	return seen, nil
 }
@@ -128,7 +129,7 @@ func whileConnected(serverLife context.Context, b *budget, sender *kv.Sender) (c
 	}
 }
 
-func (l *local) answerWait(entries []kv.Entry) *wire.Error {
+func (l *local) answerWait(entries []table.Entry) *wire.Error {
 	c := l.conn
 	size := 0
 	for _, e := range entries {
@@ -139,16 +140,16 @@ func (l *local) answerWait(entries []kv.Entry) *wire.Error {
 			return err
 		}
 	}
-	return c.writeEntries(entries, kv.MaxValueBytes) // As in any read, the first value is free.
+	return c.writeEntries(entries, table.MaxValueBytes) // As in any read, the first value is free.
 }
 
 // answerWait borrows for every value: a gateway stores no keys, so each is this caller's own copy.
-func (g *forwarder) answerWait(entries []kv.Entry) *wire.Error {
+func (g *forwarder) answerWait(entries []table.Entry) *wire.Error {
 	return g.conn.writeEntries(entries, 0)
 }
 
 // writeEntries writes what CAS.GET would. It borrows nothing for the first free bytes of shared values.
-func (c *conn) writeEntries(entries []kv.Entry, free int) *wire.Error {
+func (c *conn) writeEntries(entries []table.Entry, free int) *wire.Error {
 	start := c.out.Mark()
 	command.ValuesAndVersions.Begin(c.out, len(entries))
 	for _, e := range entries {
@@ -168,11 +169,11 @@ func (c *conn) writeEntries(entries []kv.Entry, free int) *wire.Error {
 	return err
 }
 
-func (g *forwarder) wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+func (g *forwarder) wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]table.Entry, *wire.Error) {
 	return g.passage.Wait(ctx, end, seen)
 }
 
-func (l *local) wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+func (l *local) wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]table.Entry, *wire.Error) {
 	c := l.conn
 	backend, ok := c.server.Backend.(Watchable)
 	if !ok {
@@ -208,12 +209,12 @@ func (l *local) wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]k
 }
 
 // readIfChanged reads the keys as a request like any other, and returns nil if all are as they were seen.
-func (l *local) readIfChanged(at int, seen []watch.Seen) ([]kv.Entry, *wire.Error) {
+func (l *local) readIfChanged(at int, seen []watch.Seen) ([]table.Entry, *wire.Error) {
 	c := l.conn
 	if err := c.pay(c.budget.store, priceOfArgs(2*len(seen))); err != nil {
 		return nil, err
 	}
-	entries := make([]kv.Entry, len(seen))
+	entries := make([]table.Entry, len(seen))
 	err := l.readNow(at, func(tx *kv.Txn) {
 		for i := range seen {
 			entries[i], _ = tx.Get([]byte(seen[i].Key))

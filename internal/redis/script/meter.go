@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/lua"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -21,7 +21,7 @@ const (
 	MaxMemory = 8 << 20
 	// A script's write is applied under a lane's lock, so it must be smaller than a command's.
 	MaxChangedKeys  = 1024
-	MaxChangedBytes = kv.MaxValueBytes + 64<<10
+	MaxChangedBytes = table.MaxValueBytes + 64<<10
 )
 
 const (

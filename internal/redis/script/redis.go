@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/lua"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -181,7 +181,7 @@ func (c call) admit(request *command.Call) *wire.Error {
 	}
 	keys := 0
 	for key := range request.Keys() {
-		keys += 1 + min(len(key), kv.MaxKeyBytes)/longKey
+		keys += 1 + min(len(key), table.MaxKeyBytes)/longKey
 	}
 	session.keys += keys
 	if session.keys > command.MaxKeys {
@@ -208,7 +208,7 @@ func (c call) admit(request *command.Call) *wire.Error {
 }
 
 func (c call) writeTime(out *wire.Output) (err *wire.Error) {
-	var now kv.Wall
+	var now table.Wall
 	if draft := c.session.Draft; draft != nil {
 		now = draft.Now()
 	} else if now, err = c.session.TimeOfDay(); err != nil {

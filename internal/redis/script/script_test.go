@@ -11,15 +11,16 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // store is one slot's keys, on which scripts run as the server runs them.
 type store struct {
-	table    kv.Table
-	erasures kv.Erasures
-	seq      kv.Seq
+	table    table.Table
+	erasures table.Erasures
+	seq      table.Seq
 	// readOnly is for the client's credentials.
 	readOnly bool
 	// pause may be nil.
@@ -29,7 +30,7 @@ type store struct {
 }
 
 func (s *store) begin(tx *kv.Txn) {
-	tx.Begin(kv.Basis{Keys: &s.table, Erasures: &s.erasures, Settled: true, Next: s.seq + 1, Now: kv.Times{Wall: 1_800_000_000_000_042}})
+	tx.Begin(kv.Basis{Keys: &s.table, Erasures: &s.erasures, Settled: true, Next: s.seq + 1, Now: table.Times{Wall: 1_800_000_000_000_042}})
 }
 
 // run returns a script's encoded reply.
@@ -387,7 +388,7 @@ func BenchmarkHostile(b *testing.B) {
 
 // After a restore, versions have 16 digits.
 func TestAVersionPassesThroughAScriptExactly(t *testing.T) {
-	for _, before := range []kv.Seq{0, 1e14 - 1, 1e15 - 1, 1700000000000122, kv.FirstSeq(1_800_000_000) + 50, 1<<53 - 2} {
+	for _, before := range []table.Seq{0, 1e14 - 1, 1e15 - 1, 1700000000000122, table.FirstSeq(1_800_000_000) + 50, 1<<53 - 2} {
 		for _, text := range []string{
 			"tostring(v)", "v .. ''", "table.concat{v}", "('%s'):format(v)", "('%d'):format(v)", "('%q'):format(v):sub(2, -2)",
 			"string.rep(v, 1)", "(('x'):gsub('x', v))", "(('x'):gsub('x', {x = v}))", "redis.call('ECHO', v)",

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -17,7 +18,7 @@ func TestTheBestSeatsAreHeldWithoutTheTimeOfDay(t *testing.T) {
 		t.Fatal(err)
 	}
 	best, _ := Compile(source, noPause)
-	basis := kv.Basis{Keys: new(kv.Table), Erasures: new(kv.Erasures), Settled: true}
+	basis := kv.Basis{Keys: new(table.Table), Erasures: new(table.Erasures), Settled: true}
 	for _, fan := range []string{"ann", "bob"} {
 		var tx kv.Txn
 		var draft kv.Draft

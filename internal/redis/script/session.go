@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/lua"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -15,7 +16,7 @@ type Session struct {
 	Draft *kv.Draft
 	Slot  int
 	// TimeOfDay takes the place of the Draft's if there is none. It must always give the same answer.
-	TimeOfDay func() (kv.Wall, *wire.Error)
+	TimeOfDay func() (table.Wall, *wire.Error)
 	// MayWrite is false for a client whose credentials are read-only.
 	MayWrite bool
 	// Permit, unless nil, returns why the client may not use the keys of a call.

@@ -19,8 +19,8 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/demo/onsale"
 	"github.com/brightgate/tutti/internal/network/auth"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
 	"github.com/brightgate/tutti/lab/workload"
@@ -186,7 +186,7 @@ func (f *fleet) noteNewVersions() error {
 		return fmt.Errorf("the ensembles have not all restarted: there are %d outages", len(status.Unavailable))
 	}
 	closed := status.Unavailable[0]
-	first := uint64(kv.FirstSeq(closed.Generation))
+	first := uint64(table.FirstSeq(closed.Generation))
 	f.Renewed(first)
 	for key := range f.sold {
 		if slices.Contains(closed.Ensembles, quorum.EnsembleID(slot.Ensemble(slot.Of(key), status.Ensembles.Total))) {

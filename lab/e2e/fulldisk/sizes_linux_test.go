@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 var (
@@ -25,13 +25,13 @@ type burst struct{ diskMiB, valueBytes, keysPerWrite, writers, tags int }
 
 func generateBurst(seed uint64) burst {
 	r := rand.New(rand.NewPCG(seed, 0))
-	b := burst{diskMiB: 48 + r.IntN(200), valueBytes: kv.MaxValueBytes>>r.IntN(5) - r.IntN(30_000), writers: 2 + r.IntN(40), tags: 1 + r.IntN(12)}
+	b := burst{diskMiB: 48 + r.IntN(200), valueBytes: table.MaxValueBytes>>r.IntN(5) - r.IntN(30_000), writers: 2 + r.IntN(40), tags: 1 + r.IntN(12)}
 	b.keysPerWrite = 1 + r.IntN(7<<20/b.valueBytes)>>r.IntN(4)
 	return b
 }
 
 func TestOverwritesOfAnySizeLeaveRoomToDelete(t *testing.T) {
-	bursts := []burst{{100, kv.MaxValueBytes, 1, 30, 5}, {40, kv.MaxValueBytes, 1, 30, 5}}
+	bursts := []burst{{100, table.MaxValueBytes, 1, 30, 5}, {40, table.MaxValueBytes, 1, 30, 5}}
 	for seed := range *sizes {
 		bursts = append(bursts, generateBurst(*firstSize+seed))
 	}

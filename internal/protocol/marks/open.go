@@ -1,0 +1,196 @@
+package marks
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// An OpenPart is the keys that may not really be as they are Shown, because of one part of an undecided request across
+// slots. It never changes, so any goroutine may read it.
+type OpenPart struct {
+	// Keys includes the pools of placed takes, and those that last only as long as their claims.
+	Keys []string
+	// Placed is set if the doubt began when its part was placed.
+	Placed bool
+}
+
+// A PartEvent is what one write has done to an OpenPart.
+type PartEvent struct {
+	*OpenPart
+	Kind PartEventKind
+	// Hindsight is for PartSettles, and Pool for PoolTurns.
+	*Hindsight
+	Pool *PoolTurn
+}
+
+// PartEventKind says what that was.
+type PartEventKind uint8
+
+const (
+	PartOpens PartEventKind = iota
+	// PartCommits means that the write is the very one by which the part's request takes effect, and saves its reply.
+	PartCommits
+	PartSettles
+	// PoolTurns belongs to no part. Its OpenPart only names the pool.
+	PoolTurns
+)
+
+// Hindsight is what the marks of a doubt have hidden.
+type Hindsight struct {
+	// Applied is set if the request has taken effect.
+	Applied bool
+	Marked  []MarkedKey
+}
+
+// A MarkedKey has an Intent only if it is Written.
+type MarkedKey struct {
+	Key          string
+	Written      bool
+	Base, Intent Hidden
+	// Taken is set for a take that has been placed. It is the pool as that leaves it, if it applies.
+	Taken *table.Entry
+}
+
+// Hidden is an entry under a mark.
+type Hidden struct {
+	Present bool
+	// EndedAt is the write at which its timer ran out, or zero.
+	EndedAt table.Seq
+	// Pool is set for a claim that may have been all that kept that pool.
+	Pool *string
+	// Shown is set for a placed intent with a timer, which may never be stored.
+	Shown table.Entry
+	// timed has only its version and its timer.
+	timed table.Entry
+}
+
+// OpenParts follows those of one table, from write to write.
+type OpenParts struct {
+	parts map[string]*followedPart // by the name of the entry
+	// pools has those whose existence may come to hang on undecided requests.
+	pools map[string]*fragilePool
+	// seq is the last write, and horizon the one that it left.
+	seq     table.Seq
+	horizon *table.Horizon
+	tx      kv.Txn
+	// opened counts the doubts that have begun.
+	opened uint64
+}
+
+type followedPart struct {
+	OpenPart
+	Hindsight
+	began table.Seq
+}
+
+// OpenPartsOf starts from a table as write seq has left it, and a list of its entries that has all its parts.
+func OpenPartsOf(seq table.Seq, keys *table.Table, horizon *table.Horizon, unsettled []table.Entry) *OpenParts {
+	ds := &OpenParts{parts: map[string]*followedPart{}, pools: map[string]*fragilePool{}}
+	ds.Follow(seq, unsettled, keys, horizon)
+	return ds
+}
+
+// Open returns the beginnings of all the doubts that there are now, and the pools that hang on them.
+func (ds *OpenParts) Open() (events []PartEvent) {
+	for _, d := range ds.parts {
+		events = append(events, PartEvent{OpenPart: &d.OpenPart, Kind: PartOpens})
+	}
+	for _, p := range ds.pools {
+		if p.turn.Hangs {
+			events = append(events, p.event())
+		}
+	}
+	return events
+}
+
+// Settles notes the fate of a part, before the write that settles it is followed. It reports whether its doubt is Placed.
+func (ds *OpenParts) Settles(part []byte, committed bool) (placed bool) {
+	if d := ds.parts[string(part)]; d != nil {
+		d.Applied, placed = committed, d.Placed
+	}
+	return placed
+}
+
+// Follow takes in a write that the table already has, and returns its events. Those of different doubts are in no order.
+func (ds *OpenParts) Follow(seq table.Seq, changes []table.Entry, keys *table.Table, horizon *table.Horizon) (events []PartEvent) {
+	if len(ds.parts)+len(ds.pools) == 0 && !keys.HasParts() {
+		return nil
+	}
+	if ds.seq = seq; ds.horizon != horizon {
+		ds.horizon = horizon
+		for _, d := range ds.parts {
+			ds.noteEnds(d)
+		}
+	}
+	for _, change := range changes {
+		old := ds.parts[string(change.Key)]
+		if old != nil {
+			delete(ds.parts, string(change.Key))
+			ds.dropFirmPools(old)
+			events = append(events, PartEvent{OpenPart: &old.OpenPart, Kind: PartSettles, Hindsight: &old.Hindsight})
+		}
+		switch {
+		case change.Form() == table.PartForm:
+			events = append(events, PartEvent{OpenPart: ds.addPart(change, keys, old != nil && old.began < seq), Kind: PartOpens})
+		case change.Form() == table.CommitForm && slices.ContainsFunc(changes, isReply):
+			prefix := string(table.HiddenName(table.PartForm, table.HiddenID(change.Key)))
+			for name, d := range ds.parts {
+				if strings.HasPrefix(name, prefix) {
+					events = append(events, PartEvent{OpenPart: &d.OpenPart, Kind: PartCommits})
+				}
+			}
+		}
+	}
+	return ds.reviewPools(events, keys)
+}
+
+func isReply(e table.Entry) bool { return e.Kind == table.Saved && e.Form() < table.Unseen }
+
+func (ds *OpenParts) addPart(part table.Entry, keys *table.Table, placed bool) *OpenPart {
+	d := &followedPart{OpenPart: OpenPart{Placed: placed}, began: ds.seq}
+	ds.opened++
+	hide := func(e table.Entry) Hidden {
+		_, present := e.Shown()
+		return Hidden{Present: present, Pool: ds.addPoolOf(e, d, keys), timed: table.Entry{Version: e.Version, Expiry: e.Expiry}}
+	}
+	for _, key := range table.KeysOfPart(part) {
+		marked, _ := keys.Get(key)
+		m := table.ReadMark(marked)
+		k := MarkedKey{string(key), m.IsWritten() && !(m.Base.Deletes() && m.Intent.Deletes()), hide(m.Base), hide(m.Intent), nil}
+		if c := table.ReadClaim(m.Intent); placed && m.TakesAt(part.Version) {
+			k.Taken = &table.Entry{Key: bytes.Clone(c.Pool), Value: strconv.AppendInt(nil, c.Capacity, 10), Version: m.Intent.Version}
+			d.Keys = append(d.Keys, string(c.Pool))
+		}
+		if shown, _ := m.Intent.Shown(); placed && shown.Expiry != 0 {
+			shown.Key, shown.Value = bytes.Clone(key), bytes.Clone(shown.Value)
+			k.Intent.Shown = shown
+		}
+		if d.Marked = append(d.Marked, k); k.Written || m.Base.Expiry != 0 {
+			d.Keys = append(d.Keys, k.Key)
+		}
+	}
+	ds.noteEnds(d)
+	ds.parts[string(part.Key)] = d
+	return &d.OpenPart
+}
+
+func (h *Hindsight) allHidden(yield func(*Hidden) bool) {
+	for i := range h.Marked {
+		if !yield(&h.Marked[i].Base) || !yield(&h.Marked[i].Intent) {
+			return
+		}
+	}
+}
+
+func (ds *OpenParts) noteEnds(d *followedPart) {
+	for h := range d.allHidden {
+		if h.EndedAt == 0 && ds.horizon.Ends(h.timed) {
+			h.EndedAt = ds.seq
+		}
+	}
+}

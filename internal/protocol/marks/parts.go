@@ -1,0 +1,210 @@
+// Package marks is one ensemble's side of requests across slots: it marks their keys, records their fates and settles them.
+package marks
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// Parts is a transaction's view of the parts of undecided requests. A part is the marks that one request has put on
+// keys of one slot, and a hidden entry that lists them.
+type Parts struct{ kv.Raw }
+
+// PartsOf returns that view.
+func PartsOf(tx *kv.Txn) Parts { return Parts{kv.Raw{Txn: tx}} }
+
+var (
+	errPartExists = errors.New("that part has been prepared already")
+	errOtherPart  = errors.New("the key is not one of that part's")
+)
+
+// timeToCommit is how many microseconds a request has even if it sets a shorter timer. Each attempt starts that
+// afresh, so one that is shorter than two commits would otherwise fail every time. It has twice its age besides,
+// so each attempt has longer than the last took.
+const timeToCommit = 100_000
+
+// Mark turns the changes since a savepoint into a part. Each of the keys that has been changed gets the change as its
+// intent, and each other one gets a guard. The note is for whoever must find out the request's fate. Mark sorts the keys.
+// Given the request's age, it returns for how long that may take effect, or zero if no timer limits it. Both are in microseconds.
+func (ps Parts) Mark(since kv.Savepoint, id, note []byte, keys [][]byte, age int64) (lasts int64) {
+	marks := ps.plan(make([]table.Mark, 0, table.UsualKeys), since, id, keys)
+	name := table.HiddenName(table.PartForm, id)
+	if _, exists := ps.Load(name); exists {
+		ps.Refuse(errPartExists)
+	}
+	if ps.Blocked() {
+		return 0
+	}
+	for i := range marks {
+		if marks[i].IsWritten() {
+			ps.noteClosing(&marks[i].Base, &marks[i].Intent)
+		}
+		if !ps.SpendOnRecord(len(marks[i].Base.Value) + len(marks[i].Intent.Value)) {
+			ps.Refuse(kv.ErrOverspent)
+			return 0
+		}
+	}
+	limit := func(timer table.Timer, least int64) {
+		if left := max(timer.Left(ps.Basis().Now), least); timer != 0 {
+			lasts = min(cmp.Or(lasts, left), left)
+		}
+	}
+	for i := range marks {
+		limit(marks[i].Base.Expiry, 1)
+		limit(ps.Pools().ReliedOn(marks[i]), 1)
+		limit(marks[i].Intent.Expiry, timeToCommit+2*age)
+	}
+	value := codec.AppendBytes(append(make([]byte, 0, 4+len(note)+len(keys)*(2+len(keys[0]))), byte(table.PartForm)), note)
+	for i := range marks {
+		key := marks[i].Base.Key
+		if changed := ps.Changed(key); changed != nil {
+			marks[i].Base = *changed // It is the pool of one of the claims.
+		}
+		ps.Change(marks[i].Entry(ps.Basis().Next))
+		value = codec.AppendBytes(value, key)
+	}
+	ps.Change(table.Entry{Key: name, Value: value, Version: ps.Basis().Next, Kind: table.Marked})
+	return lasts
+}
+
+// TryMark blocks the transaction if Mark would. Its changes must then be dropped.
+func (ps Parts) TryMark(since kv.Savepoint, id []byte, keys [][]byte) {
+	ps.plan(make([]table.Mark, 0, table.UsualKeys), since, id, keys)
+}
+
+// plan rolls the changes back, and returns the marks that stand for them. It has counted those in their pools.
+func (ps Parts) plan(room []table.Mark, since kv.Savepoint, id []byte, keys [][]byte) []table.Mark {
+	slices.SortFunc(keys, bytes.Compare)
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	marks := slices.Grow(room, len(keys))[:len(keys)]
+	for i, key := range keys {
+		// A pool's sums follow from its claims' marks.
+		if changed := ps.Changed(key); changed != nil && !changed.IsPool() {
+			marks[i] = table.Mark{Writer: id, Intent: *changed}
+			marks[i].Retakes = ps.Retakes(key)
+		}
+	}
+	ps.RollBack(since)
+	for i, key := range keys {
+		ps.join(&marks[i], key)
+	}
+	ps.Pools().CountMarks(marks)
+	return marks
+}
+
+// join completes a new mark with what its key holds, or blocks the transaction.
+func (ps Parts) join(m *table.Mark, key []byte) {
+	m.Base, _ = ps.Load(key)
+	if m.Base.Key = key; m.Base.IsMark() {
+		others := table.ReadMark(m.Base)
+		if m.Base, m.Guards, m.DecidedBy = others.Base, others.Guards, others.DecidedBy; others.IsWritten() || m.IsWritten() {
+			ps.WaitToMark(key, m.IsWritten())
+		}
+	}
+	if m.Base.IsPool() {
+		// Settling a claim must be able to change its pool, so only the claim's own part may have marked that.
+		ps.WaitForClaims(m.Base)
+	}
+	if !m.IsWritten() {
+		m.Guards++
+	}
+	holdDate(m, ps.Basis())
+}
+
+// CheckKey refuses if a part exists, and the key is not one of its own.
+func (ps Parts) CheckKey(id, key []byte) {
+	if e, exists := ps.Load(table.HiddenName(table.PartForm, id)); exists && !slices.ContainsFunc(table.KeysOfPart(e), func(k []byte) bool { return bytes.Equal(k, key) }) {
+		ps.Refuse(errOtherPart)
+	}
+}
+
+// An Intent is what a part would make of one key. Either entry Deletes if clients would see none.
+type Intent struct{ Old, New table.Entry }
+
+// IntentsOf returns those of a part's entry, which must be in the table.
+func IntentsOf(part table.Entry, keys *table.Table) (intents []Intent) {
+	for _, key := range table.KeysOfPart(part) {
+		seen := func(e table.Entry) table.Entry {
+			if shown, present := e.Shown(); present {
+				return shown
+			}
+			return table.Entry{Key: key}
+		}
+		marked, _ := keys.Get(key)
+		if m := table.ReadMark(marked); m.IsWritten() {
+			intents = append(intents, Intent{seen(m.Base), seen(m.Intent)})
+		}
+	}
+	return intents
+}
+
+// Settle takes a part's marks away, if it has any, and makes its changes if its request is committed.
+//
+// The keys get the versions of earlier writes, so a read need not wait for this one to commit. That is safe, since the
+// request's fate is final: were this write lost, the marks would be settled in the same way again.
+func (ps Parts) Settle(id []byte, committed bool) {
+	ps.SetUrgency(kv.Settling)
+	part, exists := ps.Load(table.HiddenName(table.PartForm, id))
+	if !exists {
+		return
+	}
+	ps.Change(table.Entry{Key: part.Key})
+	placed := ps.announce(part.Key, committed)
+	keys := table.KeysOfPart(part)
+	marked := slices.Grow(make([]table.Entry, 0, table.UsualKeys), len(keys))[:len(keys)]
+	for i, key := range keys {
+		marked[i], _ = ps.Load(key)
+		// Pools must be out of their marks before any claim is counted.
+		if m := table.ReadMark(marked[i]); m.Base.IsPool() {
+			ps.Change(m.Base)
+		}
+	}
+	var replacingPools []table.Entry
+	for _, old := range marked {
+		m := table.ReadMark(old)
+		e, applies := m.Base, committed && m.IsWritten()
+		if m.Guards--; m.Guards > 0 {
+			ps.Change(m.Entry(ps.Basis().Next))
+			continue
+		}
+		if applies {
+			e = m.Intent
+			ps.Pools().NoteTake(m, placed && m.TakesAt(part.Version))
+		}
+		if ps.endedWhileMarked(e) {
+			e = table.Entry{Key: e.Key}
+		}
+		ps.Pools().Recount(old, e)
+		if !m.Base.IsPool() {
+			ps.Change(e)
+		} else if !e.IsPool() {
+			replacingPools = append(replacingPools, e)
+		}
+	}
+	for _, e := range replacingPools {
+		ps.Change(e)
+	}
+}
+
+// endedWhileMarked never needs the time of day, since settling must work without.
+func (ps Parts) endedWhileMarked(e table.Entry) bool {
+	return e.Expiry != 0 && (e.Expiry.IsDuration() || ps.Basis().Horizon.Ends(e)) && ps.Ended(e)
+}
+
+// longestAttempt is a ticket's life, and a margin for the rates of two clocks.
+const longestAttempt = ticketLife + ticketLife/10
+
+// holdDate is for each request that makes a mark, or joins it.
+func holdDate(m *table.Mark, b *kv.Basis) {
+	if date, now := m.Due().Wall, b.Now; date != table.NoExpiry.Wall && b.Formats >= compat.Second {
+		m.DecidedBy = max(m.DecidedBy, now.Elapsed+min(elapsed.Time(date-now.Wall), longestAttempt))
+	}
+}

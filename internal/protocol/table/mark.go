@@ -1,0 +1,98 @@
+package table
+
+import (
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+)
+
+// Unmarked returns what a key holds under its mark, if it has one.
+func (e Entry) Unmarked() Entry {
+	if e.IsMark() {
+		return ReadMark(e).Base
+	}
+	return e
+}
+
+// CommitNote returns the note of a commit's entry, or false for any other entry.
+func (e *Entry) CommitNote() ([]byte, bool) {
+	r := e.Fields()
+	return r.Rest(), e.Form() == CommitForm
+}
+
+// IsDoubtfulCommit reports whether e is a commit from before the ensemble's generation. The survivor that had it may have been
+// the only one, and the lost peers may have gone on to abort the attempt.
+func (e *Entry) IsDoubtfulCommit(generation uint32) bool {
+	return e.Form() == CommitForm && e.Version < FirstSeq(generation)
+}
+
+// A Mark stands in for a key that undecided requests depend on. It has no timer, so the key does not end meanwhile.
+// It has either guards or a writer.
+type Mark struct {
+	// Base is what the key held, with its version and its timer, or else a delete.
+	Base Entry
+	// Guards counts the parts that need the key to stay as it is.
+	Guards int
+	// Writer is the id of the part that will replace base with intent.
+	Writer []byte
+	Intent Entry
+	MarkNotes
+}
+
+// MarkNotes are stored in forms of their own, and so may be set only once compat.Second is in use.
+type MarkNotes struct {
+	// DecidedBy is when none of its requests can still take effect. It is zero unless the key has a date.
+	DecidedBy elapsed.Time
+	// Retakes is set if the intent is a new claim, although it has the same value as base.
+	Retakes bool
+}
+
+// ReadMark decodes an entry that IsMark.
+func ReadMark(e Entry) (m Mark) {
+	r := e.Fields()
+	m.Base, m.Guards, m.Writer, m.Intent = ReadEntry(&r), int(r.Uint()), r.Bytes(), ReadEntry(&r)
+	m.Base.Key, m.Intent.Key = e.Key, e.Key
+	if e.Form() == notedMarkForm || e.Form() == notedAbsentMarkForm {
+		m.MarkNotes = MarkNotes{elapsed.Time(r.Int()), r.Bool()}
+	}
+	return m
+}
+
+// Entry encodes m.
+func (m Mark) Entry(version Seq) Entry {
+	key, f, noted := m.Base.Key, markForm, notedMarkForm
+	if _, shown := m.Base.Shown(); !shown {
+		f, noted = absentMarkForm, notedAbsentMarkForm
+	}
+	m.Base.Key, m.Intent.Key = nil, nil
+	value := append(make([]byte, 0, 48+len(m.Base.Value)+len(m.Writer)+len(m.Intent.Value)), byte(f))
+	value = m.Intent.Append(codec.AppendBytes(codec.AppendUint(m.Base.Append(value), m.Guards), m.Writer))
+	if m.MarkNotes != (MarkNotes{}) {
+		value[0] = byte(noted)
+		value = codec.AppendBool(codec.AppendInt(value, m.DecidedBy), m.Retakes)
+	}
+	return Entry{Key: key, Value: value, Version: version, Kind: Marked}
+}
+
+// IsWritten reports whether a part is to change the key.
+func (m Mark) IsWritten() bool { return len(m.Writer) > 0 }
+
+// UsualKeys is how many keys a part can have before its lists must grow.
+const UsualKeys = 6
+
+// KeysOfPart returns the keys that a part's entry lists.
+func KeysOfPart(e Entry) [][]byte {
+	keys, r := make([][]byte, 0, UsualKeys), e.Fields()
+	for r.Bytes(); r.More(); {
+		keys = append(keys, r.Bytes())
+	}
+	return keys
+}
+
+// PartNote returns the note of a part's entry, or false for any other entry.
+func (e *Entry) PartNote() ([]byte, bool) {
+	r := e.Fields()
+	return r.Bytes(), e.Form() == PartForm
+}
+
+// IsUnsettled reports whether the entry is a part or a commit. Its leader must see to it if it stays for long.
+func (e *Entry) IsUnsettled() bool { return e.Form() == PartForm || e.Form() == CommitForm }

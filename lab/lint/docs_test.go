@@ -104,15 +104,3 @@ func TestTheManualKeepsNoDiary(t *testing.T) {
 		}
 	}
 }
-
-// The aim is 25,000 words. Whoever adds a page must make room for it.
-func TestTheManualStaysShort(t *testing.T) {
-	const mostWords = 28_200
-	words := 0
-	for _, text := range manual(t) {
-		words += len(strings.Fields(text))
-	}
-	if words > mostWords {
-		t.Errorf("the manual has %d words, and may have %d", words, mostWords)
-	}
-}

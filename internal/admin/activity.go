@@ -14,7 +14,7 @@ import (
 
 const (
 	activityPath  = "/v1/activity"
-	peerDiaryPath = "/member/v1/diary"
+	peerDiaryPath = "/member/v2/diary"
 
 	timePerPoint = 150 * time.Microsecond
 )

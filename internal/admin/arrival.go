@@ -26,8 +26,8 @@ import (
 // See journal/names-and-readiness.md.
 
 const (
-	peerWelcomePath  = "/member/v1/welcome"
-	peerIdentityPath = "/member/v1/identity"
+	peerWelcomePath  = "/member/v2/welcome"
+	peerIdentityPath = "/member/v2/identity"
 
 	dialBackTimeout = 2 * time.Second
 	welcomeFanOut   = 16

@@ -1,8 +1,6 @@
 package admin
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -22,8 +20,8 @@ type clearance struct {
 	Unresolved bool
 }
 
-func clearanceOf(n *node.Node) *clearance {
-	c := &clearance{Generation: n.Meta().Name().Generation}
+func clearanceOf(n *node.Node) clearance {
+	c := clearance{Generation: n.Meta().Name().Generation}
 	if c.Generation != 0 {
 		served, doubts := node.Doubts(n)
 		slices.Sort(served)
@@ -32,32 +30,7 @@ func clearanceOf(n *node.Node) *clearance {
 	return c
 }
 
-// unsearched reports whether a node has pinned keys without a clearance, as one of release 0.3 does.
-func (p *cutPart) unsearched() bool { return p.err == nil && len(p.Pinned) > 0 && p.Clearance == nil }
-
-// checkCleared is the backup command's own check, since the coordinator may run release 0.3 too. After a loss, it takes a cut that
-// is not cleared only if it had seen the cluster open beforehand. Nothing is opened while a request waits for its verdict.
-func (t *Transfer) checkCleared(ctx context.Context, made *madeCut) error {
-	if t.Generation == 0 || made.Cleared || t.client.openIn == t.Generation {
-		return nil
-	}
-	status, err := t.client.Status(ctx, false)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(status.Unavailable, func(o *Outage) bool { return o.Reason == Closed }) {
-		return rpc.Refuse("%v: restart every node on this release first", errUncleared)
-	}
-	if status.Available {
-		t.client.openIn = status.Address.Name.Generation
-	}
-	return errUncleared
-}
-
-var errUncleared = errors.New("data has been given up, and a node of release 0.3 cannot tell whether requests across slots wait for `tutti resolve`")
-
 // checkResolved fails if the keys that a node has pinned, for a cut of the given generation, may wait for a verdict.
-// A node that is unsearched is left to checkCleared.
 func (p *cutPart) checkResolved(generation uint32) error {
 	c := p.Clearance
 	unsearched := func(id quorum.EnsembleID) bool {
@@ -65,7 +38,7 @@ func (p *cutPart) checkResolved(generation uint32) error {
 		return !found
 	}
 	switch {
-	case generation == 0 || p.err != nil || len(p.Pinned) == 0 || c == nil:
+	case generation == 0 || p.err != nil || len(p.Pinned) == 0:
 	case c.Unresolved:
 		return rpc.Refuse("requests across slots have lost their decisions, and a backup could drop those that were confirmed, so first give your verdicts: tutti resolve")
 	case c.Generation < generation || slices.ContainsFunc(p.Pinned, unsearched):

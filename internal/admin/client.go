@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/hosts"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
@@ -47,10 +48,6 @@ type Client struct {
 	credentials auth.Client
 	// series is zero unless the client is a Follower's: see cutClaim.
 	series uint64
-	// openIn is the latest generation in which every ensemble has been seen to serve clients: see checkCleared.
-	openIn uint32
-	// understood has the nodes whose release has been checked.
-	understood []address.Address
 }
 
 // NewClient returns a client for the cluster at an address, which may be split at its commas. Whether that may
@@ -198,14 +195,11 @@ func (c *Client) send(ctx context.Context, path string, in, out any) error {
 		return err
 	}
 	at := c.addrs[0]
-	if !changesCluster(in) && path != unresolvedPath {
+	if !changesCluster(in) {
 		return c.caller.Call(ctx, at.HTTP(), path, in, out)
 	}
 	query, err := deadlineAt(ctx, c.caller, at.HTTP(), clockPath)
-	switch old := isUnknownPath(err); {
-	case old && dealsWithLoss(path, in):
-		return refuseOldRelease(at.String())
-	case err != nil && !old:
+	if err != nil {
 		return err
 	}
 	err = c.caller.Call(ctx, at.HTTP(), path+query, in, out)
@@ -222,12 +216,6 @@ func changesCluster(request any) bool {
 		return true
 	}
 	return false
-}
-
-// dealsWithLoss reports whether a request depends on checks that a node of release 0.3 would leave out.
-func dealsWithLoss(path string, request any) bool {
-	c, _ := request.(Command)
-	return path == refoundPath || path == unresolvedPath || c.Verb == AcceptLoss || c.Verb == Open && c.Generation != 0
 }
 
 // learn adds a node to those that may be asked.
@@ -248,13 +236,7 @@ func (c *Client) passOver() { c.addrs = append(c.addrs[1:], c.addrs[0]) }
 // choose brings a node that answers to the front of the list. With member set, only one that
 // belongs to a cluster will do.
 func (c *Client) choose(ctx context.Context, member bool) error {
-	if err := hosts.Known.Retry(ctx, func() error { return c.probeAll(ctx, member) }); err != nil {
-		return err
-	}
-	if !slices.Contains(c.understood, c.addrs[0]) {
-		c.understood = append(c.understood, c.addrs[0])
-	}
-	return nil
+	return hosts.Known.Retry(ctx, func() error { return c.probeAll(ctx, member) })
 }
 
 func (c *Client) probeAll(ctx context.Context, member bool) error {
@@ -271,14 +253,8 @@ func (c *Client) probeAll(ctx context.Context, member bool) error {
 		var next <-chan time.Time
 		if asked < len(c.addrs) {
 			// A probe may outlast this call, so it takes copies.
-			i, at, caller, understood := asked, c.addrs[asked], c.caller, slices.Contains(c.understood, c.addrs[asked])
-			go func() {
-				err := probe(ctx, caller, at, member)
-				if err == nil && !understood {
-					err = checkRelease(ctx, caller, at)
-				}
-				answers <- answer{i, err}
-			}()
+			i, at, caller := asked, c.addrs[asked], c.caller
+			go func() { answers <- answer{i, probe(ctx, caller, at, member)} }()
 			asked, next = asked+1, time.After(probeStagger)
 		}
 		select {
@@ -287,15 +263,13 @@ func (c *Client) probeAll(ctx context.Context, member bool) error {
 				c.addrs[0], c.addrs[a.index] = c.addrs[a.index], c.addrs[0]
 				return nil
 			}
-			if errors.Is(a.err, errUnversioned) {
-				return rpc.Refuse("%v", a.err)
-			}
 			failed++
-			if errors.Is(a.err, errStranger) {
+			isStranger := errors.Is(a.err, errStranger) || errors.Is(a.err, compat.ErrRelease)
+			if isStranger {
 				strangers++
 			}
 			saysMore := errors.Is(a.err, errInvited) || errors.Is(a.err, errNoCluster) && !errors.Is(failure, errInvited)
-			if failure == nil || saysMore || errors.Is(a.err, errStranger) && !errors.Is(failure, errInvited) {
+			if failure == nil || saysMore || isStranger && !errors.Is(failure, errInvited) {
 				failure = a.err
 			}
 		case <-next:
@@ -322,6 +296,10 @@ func probe(ctx context.Context, caller rpc.Caller, at address.Address, member bo
 		return fmt.Errorf("node %s %w, not to %s: check --addr", at, errStranger, caller.Cluster)
 	case err != nil:
 		return fmt.Errorf("cannot reach node %s: %w; if the cluster is elsewhere, give its address in --addr", at, err)
+	case !h.Knows.Overlaps(compat.Release):
+		// It would overlook the fields that it does not know, and so seem to obey a command while it did something else.
+		return fmt.Errorf("%w: node %s runs one that this command does not speak to. Use the node's own release of the command, "+
+			"or upgrade as CHANGELOG.md says", compat.ErrRelease, at)
 	case member && h.Invited:
 		// Who has invited it is not for strangers, so it takes a call that has the password.
 		if why := caller.Call(ctx, at.HTTP(), identityPath, nil, new(identity)); why != nil {

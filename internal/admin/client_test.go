@@ -28,10 +28,7 @@ func fakeNode[T any](t *testing.T, says **T) address.Address {
 }
 
 func serving(t *testing.T, handler http.HandlerFunc) address.Address {
-	mux := http.NewServeMux()
-	mux.Handle("/", handler)
-	mux.HandleFunc("GET "+cutPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusMethodNotAllowed) })
-	server := httptest.NewServer(mux)
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return address.Address{Host: "127.0.0.1", ClientPort: 1, PeerPort: 2, HTTPPort: server.Listener.Addr().(*net.TCPAddr).Port}
 }
@@ -64,7 +61,7 @@ func TestTheNewestListOfUsersCounts(t *testing.T) {
 		return serving(t, rpc.Get(func(r *http.Request) (any, error) {
 			switch {
 			case r.URL.Path == healthPath:
-				return health{Member: true}, nil
+				return healthyMember, nil
 			case accepts:
 				return Users{Cluster: 1, Revision: revision}, nil
 			}
@@ -96,7 +93,7 @@ func TestARestoreIsOverOnceAnyNodeSaysSo(t *testing.T) {
 	node := func(says Leaders) address.Address {
 		return serving(t, rpc.Get(func(r *http.Request) (any, error) {
 			if r.URL.Path == healthPath {
-				return health{Member: true}, nil
+				return healthyMember, nil
 			}
 			return says, nil
 		}).ServeHTTP)

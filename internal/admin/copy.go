@@ -56,13 +56,10 @@ func (t *Transfer) makeCut(ctx context.Context, path string) (*madeCut, error) {
 				t.hold(ctx, made, 0, 0).Release()
 				return nil, err
 			}
-			if err = t.checkCleared(ctx, made); err == nil {
-				if s := made.Settings; s != nil {
-					t.HealAfter, t.ResumeAfter = s.HealAfter, s.ResumeAfter
-				}
-				return made, nil
+			if s := made.Settings; s != nil {
+				t.HealAfter, t.ResumeAfter = s.HealAfter, s.ResumeAfter
 			}
-			t.hold(ctx, made, 0, 0).Release()
+			return made, nil
 		}
 		// The pause is random, since two backups that ask in step refuse each other.
 		if rpc.Refused(err) || time.Now().After(giveUp) || !wait.For(ctx, pause/2+rand.N(pause)) {

@@ -34,10 +34,10 @@ const (
 	keepCutPath = "/v1/cut/keep"
 	dropCutPath = "/v1/cut/drop"
 
-	peerReservePath = "/member/v1/cut/reserve"
-	peerClockPath   = "/member/v1/cut/clock"
-	peerOrderPath   = "/member/v1/cut/order"
-	peerDropCutPath = "/member/v1/cut/drop"
+	peerReservePath = "/member/v2/cut/reserve"
+	peerClockPath   = "/member/v2/cut/clock"
+	peerOrderPath   = "/member/v2/cut/order"
+	peerDropCutPath = "/member/v2/cut/drop"
 )
 
 // madeCut says where the keys of a cut are kept.
@@ -54,8 +54,6 @@ type madeCut struct {
 	Version compat.Version `json:"cluster_version"`
 	// Generation is the latest of the nodes' cutResults.
 	Generation uint32 `json:"generation,omitzero"`
-	// Cleared says that every node with keys in the cut has given a clearance, and that the coordinator has checked those.
-	Cleared bool `json:"cleared,omitzero"`
 	// Settings is the latest of the nodes' cutResults.
 	Settings *changeable `json:"settings,omitzero"`
 }
@@ -307,7 +305,6 @@ func (c *cutting) collect(instant mono.Time, wall table.Wall) (*madeCut, error) 
 				return nil, err
 			}
 		}
-		made.Cleared = !slices.ContainsFunc(c.parts, (*cutPart).unsearched)
 		return made, nil
 	}
 	if leaders := c.node.Routes().Leaders; missing < len(leaders) {

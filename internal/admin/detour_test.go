@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
 func TestOnlyOneNodeThatIsCutOffFromTheRootIsWaitedFor(t *testing.T) {
@@ -20,7 +22,7 @@ func TestOnlyOneNodeThatIsCutOffFromTheRootIsWaitedFor(t *testing.T) {
 				wait.For(r.Context(), commandTimeout)
 				w.WriteHeader(http.StatusServiceUnavailable)
 			}
-			w.Write([]byte(`{"member":true}`))
+			_ = json.NewEncoder(w).Encode(healthyMember)
 		}))
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
@@ -34,7 +36,7 @@ func TestStatusSaysThatAMissedNodeRunsOnAnotherDirectory(t *testing.T) {
 	var none *health
 	empty := new(health)
 	says := &map[string]any{
-		"member":      true,
+		"member": true, "cluster_versions": compat.Release,
 		"nodes":       []*NodeStatus{{Name: "n2", Addr: fakeNode(t, &empty)}, {Name: "n3", Addr: fakeNode(t, &none)}},
 		"unavailable": []*Outage{{WaitingFor: []string{"n2", "n3"}}, {WaitingFor: []string{"n3"}}},
 		"cluster":     "1",

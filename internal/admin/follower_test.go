@@ -50,7 +50,7 @@ func TestACutIsDatedAtItsInstantHoweverLateTheAnswersCome(t *testing.T) {
 	// A coordinator that does not know the time leaves the follower to work it out.
 	timeless, now := &madeCut{Age: made.Age}, &Leaders{Time: n.TimeOfDay()}
 	client := clientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
-		_ = json.NewEncoder(w).Encode(map[string]any{healthPath: health{Member: true}, cutPath: timeless}[r.URL.Path])
+		_ = json.NewEncoder(w).Encode(map[string]any{healthPath: healthyMember, cutPath: timeless}[r.URL.Path])
 	}))
 	transfer := &Transfer{Leaders: &Leaders{Nodes: []address.Address{fakeNode(t, &now)}}, client: client, caller: client.caller}
 	var at time.Time
@@ -67,7 +67,7 @@ func TestAFollowerGivesUpOnACoordinatorThatFreezes(t *testing.T) {
 		if frozen.Swap(true) {
 			<-t.Context().Done()
 		}
-		_ = json.NewEncoder(w).Encode(health{Member: true})
+		_ = json.NewEncoder(w).Encode(healthyMember)
 	}))
 	NewFollower(client, 1)
 	if err := client.call(t.Context(), cutPath, struct{}{}, nil); !errors.Is(err, errFellSilent) {

@@ -53,7 +53,7 @@ func (c *Client) Init(ctx context.Context, req InitRequest) (result InitResult, 
 	valid, cancel := context.WithTimeout(ctx, initLapsesAfter)
 	defer cancel()
 	query, err := deadlineAt(valid, c.caller, at, initClockPath)
-	if err != nil && !isUnknownPath(err) {
+	if err != nil {
 		return result, err
 	}
 	// The call may outlast the deadline, since a node that has founded the cluster tells the other founders before it answers.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
 func TestAnUnansweredInitFailsOnlyOnceItHasLapsed(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAnUnansweredInitFailsOnlyOnceItHasLapsed(t *testing.T) {
 	defer cancel()
 	mux := http.NewServeMux()
 	mux.Handle("/", rpc.Get(new(stoppedClock).read))
-	mux.HandleFunc(cutPath, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusMethodNotAllowed) })
+	mux.Handle(healthPath, rpc.Get(func(*http.Request) (health, error) { return health{Knows: compat.Release}, nil }))
 	mux.HandleFunc(initPath, func(http.ResponseWriter, *http.Request) {
 		time.AfterFunc(time.Second, cancel)
 		panic(http.ErrAbortHandler)

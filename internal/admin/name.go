@@ -71,7 +71,7 @@ func (c *Client) acceptCluster(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	oldRelease := func() bool { return isUnknownPath(c.caller.Call(ctx, c.addrs[0].HTTP(), clockPath, nil, nil)) }
+	oldRelease := func() bool { return false }
 	if err := c.AcceptName(is.Cluster, oldRelease); err != nil {
 		return rpc.Refuse("%v", err)
 	}

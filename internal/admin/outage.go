@@ -187,12 +187,6 @@ func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum
 		if slices.ContainsFunc(e.View.Members(), isFull) {
 			remedy += " A full peer may also lack the room to catch up: then free some disk, or raise the memory limit, on the nodes that are full."
 		}
-		tooOld := func(m quorum.NodeID) bool {
-			return a.reports[m] != nil && a.reports[m].Versions.Newest < a.state.Cluster.Version
-		}
-		if slices.ContainsFunc(e.View.Members(), tooOld) {
-			remedy += " Some peers run a release that is too old for this cluster: \"tutti upgrade status\" names them."
-		}
 	}
 	if e := a.state.Ensemble(id); e != nil && id != quorum.Root && reason == Creating && len(nodes) == 0 &&
 		slices.ContainsFunc(e.View.New, func(m quorum.NodeID) bool { return a.lost[m] && a.reports[m] == nil }) {

@@ -80,10 +80,9 @@ type cutResult struct {
 	Pinned []quorum.EnsembleID
 	Late   bool
 	// Generation is that of the earliest meta.Name under which the pinned keys may be saved.
-	Generation uint32 `json:",omitzero"`
-	// These are nil from a node of release 0.3.
-	Clearance *clearance  `json:",omitzero"`
-	Settings  *changeable `json:",omitzero"`
+	Generation uint32      `json:",omitzero"`
+	Clearance  clearance   `json:",omitzero"`
+	Settings   *changeable `json:",omitzero"`
 }
 
 // changeable is the settings of `tutti set`, as a node has them at some revision of its metadata.
@@ -116,7 +115,7 @@ type keptCut struct {
 	cutClaim
 	// reservation is the id under which the node was reserved: the cut's own, or that of one that it superseded.
 	reservation uint64
-	clearance   *clearance
+	clearance   clearance
 	// ordered is set once the reservation has been used. It is guarded by pins.mu.
 	ordered bool
 	// keys is nil until the cut has been made. It is guarded by pins.mu.

@@ -19,8 +19,6 @@ import (
 // lostRequest names nodes whose disks are gone for good.
 type lostRequest struct {
 	Nodes []string `json:"nodes"`
-	// Node is how earlier versions of the command name one.
-	Node string `json:"node,omitzero"`
 	// IDs, unless it is empty, has every holder of those names that the operator has seen. A late copy of the request marks no other.
 	IDs []string `json:"ids,omitzero"`
 	// Sure says that the operator has made sure of what errUnsure asks.
@@ -49,9 +47,6 @@ func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, 
 	}
 	n := s.node.Load()
 	state := n.Meta()
-	if req.Node != "" {
-		req.Nodes = append(req.Nodes, req.Node)
-	}
 	// The named nodes get longer to answer than a gathering gives one that is recorded as down.
 	asked := slices.Clone(state.Nodes())
 	for i, record := range asked {
@@ -144,9 +139,6 @@ func (s *Server) awaitLostRecorded(ctx context.Context) (spared quorum.List, err
 	defer cancel()
 	n := s.node.Load()
 	a := assess(n.Meta(), s.gather(ctx, n.Meta().Nodes()))
-	if err := a.CheckReleasesForLoss(); err != nil {
-		return nil, err
-	}
 	unrecorded := func(record *meta.Node) bool { return a.lost[record.ID] && record.State < meta.Lost }
 	for slices.ContainsFunc(n.Meta().Nodes(), unrecorded) {
 		if !wait.For(ctx, 50*time.Millisecond) {

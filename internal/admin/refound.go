@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
@@ -31,11 +30,9 @@ func (s *Server) refoundRoot(ctx context.Context, req refoundRequest) (done stru
 	reports := s.gather(ctx, n.Meta().Nodes())
 	a := assess(n.Meta(), reports)
 	members, err := a.refounders()
-	switch tooOld := a.CheckReleasesForLoss(); {
+	switch {
 	case len(members) == 0:
 		return done, err
-	case tooOld != nil:
-		return done, tooOld
 	case members[0] != n.Self():
 		ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 		defer cancel()
@@ -46,16 +43,6 @@ func (s *Server) refoundRoot(ctx context.Context, req refoundRequest) (done stru
 	}
 	s.cfg.Log.Warn("founding the root again, at an operator's command", "members", names(n.Meta(), members))
 	return done, n.RefoundRoot(ctx, root.Refounding{Members: members, Held: heldIn(reports), KeepPasswords: req.KeepPasswords})
-}
-
-// CheckReleasesForLoss refuses if a running node has a release that would go on believing an old root, or take a lost decision for a commit.
-func (s *Status) CheckReleasesForLoss() error {
-	for _, n := range s.Nodes {
-		if n.Up && n.ClusterVersions.Newest < compat.Second {
-			return refuseOldRelease(n.Name)
-		}
-	}
-	return nil
 }
 
 // heldIn returns the views that peers hold, and their nodes' metadata does not.

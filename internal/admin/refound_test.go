@@ -124,20 +124,6 @@ func TestNodesCanBeDeclaredLostAlthoughAViewHasOutlivedItsGossip(t *testing.T) {
 	}
 }
 
-func TestNoRootIsFoundedAgainBesideAnEarlierRelease(t *testing.T) {
-	state, reports := ruins(quorum.View{}, quorum.View{})
-	for _, r := range reports {
-		r.Versions.Range = compat.Release
-	}
-	if err := assess(state, reports).CheckReleasesForLoss(); err != nil {
-		t.Error(err)
-	}
-	reports[5].Versions = compat.FirstStanding
-	if assess(state, reports).CheckReleasesForLoss() == nil {
-		t.Error("a node of 0.3.0 may take part")
-	}
-}
-
 // Release 0.3.0 added a thousand to the root's version each time, and left the other records at their revisions.
 func TestARootThatAnEarlierReleaseFoundedAgainBeginsNoEra(t *testing.T) {
 	before, _ := ruins(quorum.View{Version: 2, Old: quorum.List{4, 5, 6}}, quorum.View{})

@@ -1,36 +1,47 @@
 package admin
 
 import (
-	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
-// The node has some of the paths of release 0.2, and obeys whatever it is told there.
-func TestNoCommandActsOnANodeFromBeforeClusterVersions(t *testing.T) {
+var healthyMember = health{Member: true, Knows: compat.Release}
+
+// olderNode obeys whatever it is told.
+func olderNode(t *testing.T) address.Address {
 	mux := http.NewServeMux()
-	mux.Handle("GET "+healthPath, rpc.Get(func(*http.Request) (health, error) { return health{Member: true}, nil }))
-	for _, path := range []string{initPath, statusPath, planPath, commandPath, lostPath, leadersPath} {
+	mux.Handle("GET "+healthPath, rpc.Get(func(*http.Request) (any, error) { return map[string]bool{"member": true}, nil }))
+	for _, path := range []string{initPath, statusPath, planPath, commandPath, lostPath, leadersPath, clockPath, initClockPath, cutPath} {
 		mux.Handle(path, rpc.Get(func(*http.Request) (struct{}, error) {
 			t.Errorf("%s was called", path)
 			return struct{}{}, nil
 		}))
 	}
-	node := httptest.NewServer(mux)
-	defer node.Close()
-	c := clientOf(t, address.Address{Host: "127.0.0.1", ClientPort: 1, PeerPort: 2, HTTPPort: node.Listener.Addr().(*net.TCPAddr).Port})
+	return serving(t, mux.ServeHTTP)
+}
+
+func TestNoCommandActsOnANodeOfAnOlderRelease(t *testing.T) {
+	c := clientOf(t, olderNode(t))
 	_, errInit := c.Init(t.Context(), InitRequest{Restoring: 1})
 	_, errStatus := c.Status(t.Context(), false)
 	_, errDo := c.Do(t.Context(), Command{Verb: AcceptLoss})
 	_, errTransfer := c.Transfer(t.Context())
 	for i, err := range []error{errInit, errStatus, errDo, errTransfer, c.MarkLost(t.Context(), []string{"n1"}, true)} {
-		if !rpc.Refused(err) || !strings.Contains(err.Error(), "release 0.2 or earlier") {
+		if !rpc.Refused(err) || !strings.Contains(err.Error(), "wrong release") {
 			t.Errorf("command %d: %v", i, err)
 		}
+	}
+}
+
+func TestACommandPassesOverANodeOfAnOlderRelease(t *testing.T) {
+	current := serving(t, rpc.Get(func(*http.Request) (health, error) { return healthyMember, nil }).ServeHTTP)
+	c := clientOf(t, olderNode(t), current)
+	if err := c.choose(t.Context(), true); err != nil || c.addrs[0] != current {
+		t.Errorf("it chose %s: %v", c.addrs[0], err)
 	}
 }

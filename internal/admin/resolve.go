@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/slot"
@@ -20,8 +19,8 @@ import (
 
 const (
 	unresolvedPath  = "/v1/unresolved"
-	peerDoubtsPath  = "/member/v1/doubts"
-	peerVerdictPath = "/member/v1/verdict"
+	peerDoubtsPath  = "/member/v2/doubts"
+	peerVerdictPath = "/member/v2/verdict"
 )
 
 // Unresolved is the requests across slots whose decisions may have been among the data that was given up.
@@ -75,7 +74,6 @@ func (s resolver) inquire(ctx context.Context) (*inquest, error) {
 	}
 	q := &inquest{state: state, ensembles: state.Cluster.Ensembles, leaders: map[quorum.EnsembleID]*meta.Node{}}
 	var mu sync.Mutex
-	var outdated atomic.Pointer[meta.Node]
 	add := func(n *meta.Node, own ownDoubts) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -92,16 +90,11 @@ func (s resolver) inquire(ctx context.Context) (*inquest, error) {
 		var own ownDoubts
 		if err := s.peers().Call(ctx, n.PeerAddr, peerDoubtsPath, nil, &own); err == nil {
 			add(n, own)
-		} else if isUnknownPath(err) {
-			outdated.Store(n)
 		}
 	})
 	own, _ := s.own(nil)
 	add(s.cfg.Self, own)
 	q.doubts = participant.Gather(q.doubts)
-	if n := outdated.Load(); n != nil && len(q.leaders) < q.ensembles {
-		return q, refuseOldRelease(n.Name)
-	}
 	return q, nil
 }
 

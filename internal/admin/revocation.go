@@ -95,8 +95,8 @@ func findStopped(ctx context.Context, s *Server, all, unheard []*meta.Node, runn
 	}
 	var mu sync.Mutex
 	s.askOthers(unheard, func(n *meta.Node, _ time.Duration) {
-		// An earlier release lets users in as soon as it starts, and only the stamp keeps the node from going back to one.
-		if n.Versions.Stamp >= compat.Second && !running(n) && listensNowhere(ctx, n) {
+		// An older release may let users in as soon as it starts, and only the stamp keeps the node from going back to one.
+		if n.Versions.Stamp >= compat.Base && !running(n) && listensNowhere(ctx, n) {
 			mu.Lock()
 			defer mu.Unlock()
 			stopped = append(stopped, n.Name)

@@ -51,11 +51,11 @@ func TestARevocationPassesOverOnlyNodesThatAreStoppedAndWillAsk(t *testing.T) {
 		httpAddr       string
 		heard, stopped bool
 	}{
-		"stopped":             {3, compat.Second, closed, false, true},
-		"half of the members": {2, compat.Second, closed, false, false},
-		"it may go back":      {3, compat.First, closed, false, false},
-		"one port is open":    {3, compat.Second, open.Addr().String(), false, false},
-		"heard by others":     {3, compat.Second, closed, true, false},
+		"stopped":             {3, compat.Base, closed, false, true},
+		"half of the members": {2, compat.Base, closed, false, false},
+		"it may go back":      {3, compat.Base - 1, closed, false, false},
+		"one port is open":    {3, compat.Base, open.Addr().String(), false, false},
+		"heard by others":     {3, compat.Base, closed, true, false},
 	} {
 		n := &meta.Node{ID: 2, ClientAddr: closed, PeerAddr: closed, HTTPAddr: c.httpAddr, Versions: compat.Standing{Range: compat.Release, Stamp: c.stamp}}
 		all := []*meta.Node{n, self, {ID: 3}}[:c.members]

@@ -20,6 +20,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/node"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/store"
@@ -36,11 +37,11 @@ const (
 	lostPath    = "/v1/lost"
 )
 
-// The paths that members call on each other's peer ports.
+// The paths that members call on each other's peer ports. No release before 0.5 has any of them.
 const (
-	peerReportPath  = "/member/v1/report"
-	peerRefoundPath = "/member/v1/refound-root"
-	peerCommandPath = "/member/v1/command"
+	peerReportPath  = "/member/v2/report"
+	peerRefoundPath = "/member/v2/refound-root"
+	peerCommandPath = "/member/v2/command"
 )
 
 // Config is what a Server needs from the process around it.
@@ -157,7 +158,7 @@ func (s *Server) Handler() http.Handler {
 		handle("GET /debug/pprof/profile", auth.Admin, http.HandlerFunc(pprof.Profile))
 		handle("GET /debug/pprof/trace", auth.Admin, http.HandlerFunc(pprof.Trace))
 	}
-	return closeStrangers(s.guard(s.unlessMisdirected(mux)))
+	return closeStrangers(s.guard(rpc.RefuseOlder(s.unlessMisdirected(mux))))
 }
 
 // PeerHandler serves other members. Its caller has checked that they, and this node, are members.
@@ -314,10 +315,12 @@ func (s *Server) answersTo(hostPort string) bool {
 type health struct {
 	Member  bool `json:"member"`
 	Invited bool `json:"invited,omitzero"`
+	// Knows is missing before release 0.5.
+	Knows compat.Range `json:"cluster_versions"`
 }
 
 func (s *Server) health(*http.Request) (health, error) {
-	return health{Member: s.node.Load() != nil, Invited: s.invited()}, nil
+	return health{Member: s.node.Load() != nil, Invited: s.invited(), Knows: compat.Release}, nil
 }
 
 // Leave makes the node report that it is not ready.

@@ -1,13 +1,17 @@
 package admin
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/brightgate/tutti/internal/protocol/compat"
+)
 
 func TestTheClientLeavesANodeWhoseDiskHasStalled(t *testing.T) {
 	// says answers a probe, a request for the plan and one for the status alike.
 	type says = map[string]any
-	sound := &says{"member": true, "cluster": "1", "revision": 9, "available": true}
+	sound := &says{"member": true, "cluster_versions": compat.Release, "cluster": "1", "revision": 9, "available": true}
 	soundAt := fakeNode(t, &sound)
-	stalled := &says{"member": true, "cluster": "1", "revision": 3, "disk_stalled": true, "ask_instead": soundAt, "nodes": []says{{"addr": soundAt, "up": true}}}
+	stalled := &says{"member": true, "cluster_versions": compat.Release, "cluster": "1", "revision": 3, "disk_stalled": true, "ask_instead": soundAt, "nodes": []says{{"addr": soundAt, "up": true}}}
 	stalledAt := fakeNode(t, &stalled)
 
 	if s, err := clientOf(t, stalledAt).Status(t.Context(), false); err != nil || s.Revision != 9 {

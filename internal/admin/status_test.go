@@ -44,7 +44,7 @@ func stage(change func(scene)) (*meta.State, map[quorum.NodeID]*report) {
 	}
 	for _, id := range view.Old {
 		records = append(records, &meta.Node{ID: id, Name: fmt.Sprint("n", uint64(id))})
-		s.reports[id] = &report{ID: id, Versions: compat.FirstStanding, Confirmed: true, Clock: wallclock.Status{Known: true}}
+		s.reports[id] = &report{ID: id, Versions: compat.Standing{Range: compat.Range{Oldest: 1, Newest: 1}, Stamp: 1}, Confirmed: true, Clock: wallclock.Status{Known: true}}
 	}
 	s.reports[1].Leads = []lead{{ID: 0, Epoch: 1, View: 2}}
 	s.reports[2].Leads = []lead{{ID: quorum.Root, Epoch: 1, View: 2}}
@@ -145,15 +145,6 @@ func TestAnEnsembleIsFullWhenNoMajorityHasRoom(t *testing.T) {
 		})
 		if s.Ensembles.Full != want {
 			t.Errorf("with %d full nodes, %d ensembles are full", fullNodes, s.Ensembles.Full)
-		}
-	}
-}
-
-func TestAnOutageBlamesOnlyAReleaseThatIsTooOld(t *testing.T) {
-	for versions, blamed := range map[compat.Standing]bool{{}: true, compat.FirstStanding: false} {
-		s := assessAfter(func(s scene) { s.silence(1); s.reports[2].Version, s.reports[2].Versions = "older", versions })
-		if remedy := s.Unavailable[0].Remedy; strings.Contains(remedy, "release") != blamed {
-			t.Errorf("with %v, the advice is %q", versions, remedy)
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
-const peerReserveStampPath = "/member/v1/reserve-stamp"
+const peerReserveStampPath = "/member/v2/reserve-stamp"
 
 // Stage is how far an upgrade of the cluster's version has got.
 type Stage string
@@ -94,7 +94,7 @@ func mayFinalize(ctx context.Context, s *Server, v compat.Version) error {
 	return cmp.Or(s.pins.checkFollowers(v), reserveStamps(ctx, s, members, v))
 }
 
-// finalizing has the version that is about to be finalized. Release 0.3 sends none.
+// finalizing has the version that is about to be finalized.
 type finalizing struct{ Version compat.Version }
 
 // prepareToFinalize is another member's part in reserveStamps.

@@ -47,7 +47,7 @@ func TestFinalizeWaitsForRecordsThatAreOnlyLate(t *testing.T) {
 	for _, err := range []error{
 		confirmRecord(&meta.Node{Down: true}, new(report)),
 		confirmRecord(&meta.Node{State: meta.Lost}, nil),
-		confirmRecord(&meta.Node{Versions: compat.Standing{Range: compat.Range{Oldest: 1, Newest: 2}}}, &report{Versions: compat.FirstStanding}),
+		confirmRecord(&meta.Node{Versions: compat.Standing{Range: compat.Range{Oldest: 1, Newest: 2}}}, &report{Versions: compat.Standing{Range: compat.Range{Oldest: 1, Newest: 1}}}),
 	} {
 		if err == nil || rpc.Refused(err) || strings.Contains(err.Error(), "tutti remove") {
 			t.Errorf("want an error that passes, got: %v", err)
@@ -71,7 +71,7 @@ func TestFinalizeHeedsAFollowerThatOnlyAnotherNodeKnows(t *testing.T) {
 
 func TestABackupTakesNoCutOfALaterVersionThanItRecords(t *testing.T) {
 	client := clientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
-		_ = json.NewEncoder(w).Encode(map[string]any{healthPath: health{Member: true}, cutPath: madeCut{Version: 2, Time: 1}}[r.URL.Path])
+		_ = json.NewEncoder(w).Encode(map[string]any{healthPath: healthyMember, cutPath: madeCut{Version: 2, Time: 1}}[r.URL.Path])
 	}))
 	if _, err := (&Transfer{Leaders: &Leaders{Version: 1}, client: client}).makeCut(t.Context(), cutPath); !errors.Is(err, errFinalizedMeanwhile) {
 		t.Errorf("got %v", err)

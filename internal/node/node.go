@@ -49,8 +49,10 @@ type Config struct {
 	// Store stays the caller's, to close after the node.
 	Store *store.Store
 	// Token, Gate and Arriving are as in core.Config.
-	Token    *core.Token
-	Gate     *compat.Gate
+	Token *core.Token
+	Gate  *compat.Gate
+	// Migrate, unless it is nil, is shown the metadata of a store that has been found whole, before the node saves or sends anything.
+	Migrate  func(*meta.State) error
 	Arriving func() bool
 	// Genesis is the first metadata, used only if the store is empty.
 	Genesis meta.Delta
@@ -124,10 +126,19 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	cfg.Gate = cmp.Or(cfg.Gate, compat.FirstGate())
+	cfg.Gate = cmp.Or(cfg.Gate, compat.BaseGate())
 	image, err := load(cfg.Store, cfg.Genesis)
 	if err != nil {
 		return nil, err
+	}
+	if cfg.Migrate != nil {
+		state, err := image.Finish()
+		if err == nil {
+			err = cfg.Migrate(state)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	n := &Node{Gate: cfg.Gate, cfg: cfg, clock: newClock(), alarm: alarm{Timer: time.NewTimer(0)},
 		sync: make(chan struct{}, 1), failed: make(chan error, 1)}

@@ -17,7 +17,7 @@ func TestALongRequestIsRefusedBeforeItIsDecoded(t *testing.T) {
 		bytes   int
 		refused bool
 	}{{"/v1/ok-to-stop", 60 << 10, false}, {"/v1/ok-to-stop", 70 << 10, true}, {"/v1/command", 1000 << 10, false}, {"/v1/command", 1030 << 10, true}} {
-		res, err := http.Post(n.URL+c.path, "application/json", strings.NewReader(`{"nodes":[`+strings.Repeat(`"n0",`, c.bytes/5)+`"n0"]}`))
+		res, err := http.Post(n.URL+c.path, "application/json; charset=utf-8", strings.NewReader(`{"nodes":[`+strings.Repeat(`"n0",`, c.bytes/5)+`"n0"]}`))
 		must(t, err)
 		if res.Body.Close(); (res.StatusCode == http.StatusRequestEntityTooLarge) != c.refused {
 			t.Errorf("%d bytes to %s: %s", c.bytes, c.path, res.Status)

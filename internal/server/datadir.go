@@ -47,7 +47,7 @@ type identity struct {
 	// without it is damaged, not new.
 	Cluster meta.ClusterID `json:"cluster,omitzero,string"`
 	Removed bool           `json:"removed,omitzero"`
-	// Stamp is compat.Standing.Stamp. It is set before the store holds anything, but for a directory older than stamps.
+	// Stamp is compat.Standing.Stamp. It is set before the store holds anything, or else by the migration.
 	Stamp compat.Version `json:"stamp,omitzero"`
 }
 
@@ -127,20 +127,14 @@ func (d *dataDir) load(name string, at address.Address) error {
 	return d.syncAfter(func() error { return nil })
 }
 
-func (d *dataDir) stamp() compat.Version { return max(d.Stamp, compat.First) }
+// stamp returns the one that the directory has by the time that a node runs on it.
+func (d *dataDir) stamp() compat.Version { return max(d.Stamp, compat.Base) }
 
+// saveStamp also raises the format, which is all that releases 0.1 and 0.2 look at.
 func (d *dataDir) saveStamp(stamp compat.Version) error {
 	id := d.identity
-	id.Stamp = stamp
+	id.Format, id.Stamp = identityFormat, stamp
 	return d.save(id)
-}
-
-// raiseFormat comes just before a conversion takes the old store away. Earlier releases refuse a converted store in
-// any case, but without this they would call it damaged.
-func (d *dataDir) raiseFormat() error {
-	raised := d.identity
-	raised.Format = identityFormat
-	return d.save(raised)
 }
 
 // check fails if the next start would not find this node's identity, or if the lock no longer keeps others out. Any goroutine may call it.

@@ -76,9 +76,8 @@ func (s *server) askToJoin() (answered bool, err error) {
 	for _, contact := range contacts {
 		var metadata []byte
 		// A frozen contact fails the hello, and so costs less than a whole joinTimeout.
-		var g greeting
-		if g, err = s.hello(s.ctx, contact, hello{}); g.isOfUnversionedCluster() {
-			answered, err = true, errors.New("it runs release 0.2 or earlier, which cannot talk to this one: upgrade that cluster first")
+		if _, err = s.hello(s.ctx, contact, hello{}); errors.Is(err, errOlderRelease) {
+			answered = true
 		} else if err == nil {
 			answered = true
 			ctx, cancel := context.WithTimeout(s.ctx, joinTimeout+time.Second)

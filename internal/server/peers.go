@@ -19,12 +19,12 @@ import (
 )
 
 // The calls by which nodes find and form a cluster. They come before membership, so each
-// carries the cluster's id where it matters.
+// carries the cluster's id where it matters. No release before 0.5 has these paths.
 const (
-	helloPath   = "/cluster/v1/hello"
-	joinPath    = "/cluster/v1/join"
-	claimPath   = "/cluster/v1/claim"
-	genesisPath = "/cluster/v1/genesis"
+	helloPath   = "/cluster/v2/hello"
+	joinPath    = "/cluster/v2/join"
+	claimPath   = "/cluster/v2/claim"
+	genesisPath = "/cluster/v2/genesis"
 )
 
 const (
@@ -68,6 +68,7 @@ func (s *server) peerHandler() http.Handler {
 	mux.Handle("POST "+claimPath, rpc.Post(s.acceptClaim))
 	mux.Handle("POST "+genesisPath, rpc.Post(s.acceptGenesis))
 	mux.Handle("/", rpc.Within(s.cluster, s.admin.PeerHandler()))
+	current := rpc.RefuseOlder(mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Without TLS, a web page open on this machine could reach the port. Its posts have an origin.
 		if r.Header.Get("Origin") != "" {
@@ -78,7 +79,7 @@ func (s *server) peerHandler() http.Handler {
 			// The caller may have gone by an old IP address, and must not keep to it.
 			w.Header().Set("Connection", "close")
 		}
-		mux.ServeHTTP(w, r)
+		current.ServeHTTP(w, r)
 	})
 }
 
@@ -86,6 +87,9 @@ func (s *server) hello(ctx context.Context, to address.Address, h hello) (g gree
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	err = s.caller.Call(ctx, to.Peer(), helloPath, h, &g)
+	if answer, ok := errors.AsType[*rpc.Error](err); ok && answer.Code == http.StatusMisdirectedRequest {
+		return g, errOlderRelease // It takes a path that it does not know for a member's call.
+	}
 	return g, err
 }
 

@@ -87,7 +87,7 @@ func TestAPowerCutLeavesTheIdentityThatANodeHasGoneBy(t *testing.T) {
 
 	must(t, os.MkdirAll(filepath.Join(d.storePath(), "file"), 0o700))
 	before, member := d.identity, d.identity
-	member.Cluster, member.Stamp = 1, compat.First
+	member.Cluster, member.Stamp = 1, compat.Base-1
 	longer := member
 	longer.Cluster = 1 << 60
 	must(t, d.draft(longer))
@@ -96,6 +96,6 @@ func TestAPowerCutLeavesTheIdentityThatANodeHasGoneBy(t *testing.T) {
 	disk.wantAfterPowerCut("after a save", member)
 
 	disk.beforeSync = func(ofDirectory bool) error { return map[bool]error{true: os.ErrProcessDone}[ofDirectory] }
-	wantError(t, d.saveStamp(compat.Second), os.ErrProcessDone.Error())
+	wantError(t, d.saveStamp(compat.Base), os.ErrProcessDone.Error())
 	disk.wantAfterPowerCut("after a kill during a save, and a restart,", disk.start().identity)
 }

@@ -261,7 +261,7 @@ func (s secured) speaksToPeers(t *testing.T, config *tls.Config) bool {
 	target := &meta.Node{ID: quorum.NodeID(id), PeerAddr: status.Nodes[0].Addr.Peer()}
 	state, _ := new(meta.State).Merge(meta.Delta{Records: []meta.Record{&meta.Cluster{ID: meta.ClusterID(cluster), Lease: time.Second}, target}})
 	tr := transport.New(transport.Config{
-		Self: 1, Cluster: state.Cluster.ID, TLS: config, InUse: compat.FirstGate().InUse, MayRead: func(compat.Version) bool { return true },
+		Self: 1, Cluster: state.Cluster.ID, TLS: config, InUse: compat.BaseGate().InUse, MayRead: func(compat.Version) bool { return true },
 		Meta: func() *meta.State { return state }, Receive: func(quorum.NodeID, []byte) {},
 	})
 	defer tr.Close()

@@ -198,7 +198,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	defer s.listeners.close()
 	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, Check: func() error { return s.dir.check(s.self.ID) },
-		Convert: node.NewConverter(s.checkEarlierReleaseHasStopped), Converted: s.dir.raiseFormat}
+		Convert: node.NewConverter(s.checkOlderReleaseHasStopped), Converted: s.shutOutOlderReleases}
 	s.caller = rpc.NewCaller(s.Credentials.PeerTLS())
 	defer s.caller.Close()
 	if cfg.Faults != nil {
@@ -294,7 +294,7 @@ func (s *server) start(given meta.Delta) error {
 	n, err := node.Start(node.Config{
 		Founder: s.claimedFor != 0 && s.claimedFor == s.dir.Claim.Cluster,
 		Self:    s.self.ID, Store: s.store, Genesis: given, TLS: s.Credentials.PeerTLS(), Log: s.Log,
-		MemoryLimit: s.MemoryLimit, Faults: s.Faults, Token: s.token, Gate: s.newGate(), Arriving: s.arrival.Pending,
+		MemoryLimit: s.MemoryLimit, Faults: s.Faults, Token: s.token, Gate: s.newGate(), Migrate: s.migration(), Arriving: s.arrival.Pending,
 	})
 	if err != nil {
 		return err

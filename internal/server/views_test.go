@@ -30,7 +30,7 @@ func outputs(t *testing.T, c *devcluster.Cluster, n *devcluster.Node) map[string
 		must(t, err)
 		said[path] = string(body)
 	}
-	dryRun, err := http.Post(n.URL+"/v1/command", "application/json", strings.NewReader(`{"verb": "rebalance", "dry_run": true}`))
+	dryRun, err := http.Post(n.URL+"/v1/command", "application/json; charset=utf-8", strings.NewReader(`{"verb": "rebalance", "dry_run": true}`))
 	must(t, err)
 	defer dryRun.Body.Close()
 	body, err := io.ReadAll(dryRun.Body)

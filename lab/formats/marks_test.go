@@ -18,14 +18,14 @@ import (
 
 func marksPath(v compat.Version) string { return fmt.Sprintf("testdata/marks-%d.txt", v) }
 
-// marksAt returns what a leader stores for some requests across slots, with a line for each entry.
+// storedMarks returns what a leader stores for some requests across slots, with a line for each entry.
 // All writes have one version, so placing a part must leave its entries as they are.
-func marksAt(v compat.Version) []byte {
+func storedMarks() []byte {
 	var keys table.Table
 	var lines []string
 	write := func(what string, run func(*kv.Txn)) {
 		var tx kv.Txn
-		tx.Begin(kv.Basis{Keys: &keys, Settled: true, Next: 7, Now: table.Times{Wall: 1000e6, Elapsed: 20e6}, Formats: v})
+		tx.Begin(kv.Basis{Keys: &keys, Settled: true, Next: 7, Now: table.Times{Wall: 1000e6, Elapsed: 20e6}})
 		run(&tx)
 		for _, e := range tx.Changes() {
 			lines = append(lines, fmt.Sprintf("%s: %q = %x.\n", what, e.Key, e.Value))
@@ -54,15 +54,13 @@ func marksAt(v compat.Version) []byte {
 	return []byte(strings.Join(slices.Compact(lines), ""))
 }
 
-// The samples of the first version were made by release 0.3.0.
 func TestMarksAndClaimsAreStoredInTheFormsOfTheClustersVersion(t *testing.T) {
-	for v := compat.Release.Oldest; v <= compat.Release.Newest; v++ {
-		want, err := os.ReadFile(marksPath(v))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if got := marksAt(v); !bytes.Equal(got, want) {
-			t.Errorf("%s has changed; see \"Change a format\" in CONTRIBUTING.md\nwas\n%s\nis\n%s", marksPath(v), want, got)
-		}
+	path := marksPath(compat.Release.Newest)
+	want, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := storedMarks(); !bytes.Equal(got, want) {
+		t.Errorf("%s has changed; see \"Change a format\" in CONTRIBUTING.md\nwas\n%s\nis\n%s", path, want, got)
 	}
 }

@@ -141,7 +141,7 @@ var storeBugs = []mutant{
 	{"any-delete-overdraws", "across slots, a delete overdraws the reserve though it ends no hold",
 		[]edit{{"protocol/marks", "(base.IsHold() ||", "(true ||"}}},
 	{"replies-have-no-owner", "a client counts as new at each leader, and after each restart",
-		[]edit{{"protocol/ensemble", "need.Owners = &env.Budgets.Owners", ""}}},
+		[]edit{{"protocol/ensemble", "need.Owners = &env.Budgets.Owners", "_ = env"}}},
 	{"full-node-is-no-heir", "in a full cluster, a node that stops hands nothing over",
 		[]edit{{"protocol/ensemble", "return env.Leaving &&", "return false &&"}}},
 	{"margin-has-no-end", "confirms for which nothing is reserved grow an overfull cluster",

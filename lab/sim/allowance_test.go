@@ -118,9 +118,9 @@ func (b bulkDelete) Run(tx *kv.Txn) {
 func TestARepairCountsItsSecondCopyAndPausesWhenCramped(t *testing.T) {
 	t.Parallel()
 	for _, valueBytes := range []int{200, 2000} {
-		p := keepingOldStates()
+		p := calm(4, 1)
 		p.repairLimits = repair.Limits{Keys: 16, Bytes: 8 << 10}
-		onStageWith(t, p, 3, func(s *story, cast []*node) {
+		keepingOldStates(t, p, 3, func(s *story, cast []*node) {
 			a, c := cast[0], cast[2]
 			everything := bulk{count: 1000, value: make([]byte, valueBytes)}
 			s.outcomeOf(everything)
@@ -227,9 +227,9 @@ func TestCrampedFollowersCopyALittleForAnEnsembleThatWaits(t *testing.T) {
 // Both ensembles wait for the cramped follower, and each needs more than the little that it may copy.
 func TestRepairsThatOutgrowThatLittleAreNotCopiedInTurn(t *testing.T) {
 	t.Parallel()
-	p := keepingOldStates()
+	p := calm(4, 1)
 	p.ensembles = 2
-	onStageWith(t, p, 3, func(s *story, cast []*node) {
+	keepingOldStates(t, p, 3, func(s *story, cast []*node) {
 		cramped := cast[1]
 		writeBoth := func() {
 			for i := range 24 {
@@ -292,9 +292,9 @@ func TestRepairsThatFitOneByOneAllEnd(t *testing.T) {
 
 // twoRepairs starts a node that has to copy all of two ensembles, and wants it to catch up.
 func twoRepairs(t *testing.T, meanwhile func(s *story, c *node, needs int64)) {
-	p := keepingOldStates()
+	p := calm(4, 1)
 	p.ensembles, p.repairLimits = 2, repair.Limits{Keys: 16, Bytes: 8 << 10}
-	onStageWith(t, p, 3, func(s *story, cast []*node) {
+	keepingOldStates(t, p, 3, func(s *story, cast []*node) {
 		c := cast[2]
 		writeBoth := func() {
 			for id := range quorum.EnsembleID(2) {
@@ -320,7 +320,7 @@ func twoRepairs(t *testing.T, meanwhile func(s *story, c *node, needs int64)) {
 // The holds were confirmed while C was away, so the room that it has reserved for them is free for the repair.
 func TestARepairMayUseTheRoomReservedForTheHoldsThatItReplaces(t *testing.T) {
 	t.Parallel()
-	onStageWith(t, keepingOldStates(), 3, func(s *story, cast []*node) {
+	keepingOldStates(t, calm(4, 1), 3, func(s *story, cast []*node) {
 		c := cast[2]
 		seats := bulk{count: 40_000, value: make([]byte, 220), ttl: time.Hour}
 		writeAll := func() {
@@ -361,9 +361,9 @@ func TestRepairsThatHoldEachOthersRoomGiveWay(t *testing.T) {
 // C has room for a second copy of the small ensemble, but never for one of the large ensemble.
 func TestADraftThatCanNeverFitHoldsUpNoOtherRepair(t *testing.T) {
 	t.Parallel()
-	p := keepingOldStates()
+	p := calm(4, 1)
 	p.ensembles, p.repairLimits = 2, repair.Limits{Keys: 16, Bytes: 8 << 10}
-	onStageWith(t, p, 3, func(s *story, cast []*node) {
+	keepingOldStates(t, p, 3, func(s *story, cast []*node) {
 		const large, small = 0, 1
 		c := cast[2]
 		overwrite := func(id quorum.EnsembleID, keys int) {
@@ -509,9 +509,10 @@ func TestAFollowerCopiesTheConfirmsThatItMissedWhileEveryNodeIsOverfull(t *testi
 	})
 }
 
-// keepingOldStates is a cluster at the first version. There no peer goes hollow, as none does later if its ensemble waits for it.
-func keepingOldStates() params {
-	p := calm(4, 1)
-	p.upgrading = true
-	return p
+// keepingOldStates is onStageWith where no peer goes hollow, as none does if its ensemble waits for it.
+func keepingOldStates(t *testing.T, p params, peers int, play func(*story, []*node)) {
+	onStageWith(t, p, peers, func(s *story, cast []*node) {
+		s.drop(func(_ *packet, m *ensemble.Message) bool { return m != nil && m.Kind == ensemble.Cramped })
+		play(s, cast)
+	})
 }

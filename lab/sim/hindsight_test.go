@@ -12,14 +12,9 @@ import (
 )
 
 // onPatientStage leaves marks alone for five seconds.
-func onPatientStage(t *testing.T, play func(*story)) { onPatientStageOf(t, finalized, play) }
-
-// These are values of params.upgrading.
-const finalized, unfinalized = false, true
-
-func onPatientStageOf(t *testing.T, upgrading bool, play func(*story)) {
+func onPatientStage(t *testing.T, play func(*story)) {
 	p := calm(3, 1)
-	p.lease, p.upgrading = 5*time.Second, upgrading
+	p.lease = 5 * time.Second
 	onStageWith(t, p, 2, func(s *story, _ []*node) { play(s) })
 }
 
@@ -152,9 +147,8 @@ func (s *story) watchPools() *rowWatcher {
 
 func TestAWatcherGetsEachTakeWithThePoolsVersionThatReadsGive(t *testing.T) {
 	t.Parallel()
-	for run, upgrading := range []bool{finalized, finalized, unfinalized, unfinalized} {
-		settlesFirst := run % 2
-		onPatientStageOf(t, upgrading, func(s *story) {
+	for settlesFirst := range 2 {
+		onPatientStage(t, func(s *story) {
 			s.exchange("POOL.SET {b}p 6")
 			s.exchange("POOL.TAKE {b}p {b}p2 1")
 			w, version := s.watchPools(), uint64(0)

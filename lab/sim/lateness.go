@@ -54,11 +54,11 @@ func (s *saving) noteStep(n *node) {
 
 func (s *saving) noteSync() { s.caughtUpAt = s.syncBeganAt }
 
-// noteBoot excuses nothing if only the process has restarted, unless its system clock may have been set or its cluster is not yet upgraded.
+// noteBoot excuses nothing if only the process has restarted, unless its system clock may have been set.
 func (s *saving) noteBoot(n *node) {
 	w := n.w
 	for _, l := range w.ledgers {
-		if p := n.peer(l.id); p != nil && (s.oscillator != n.clock.name() || w.anyTime || w.misleads || w.upgrading) {
+		if p := n.peer(l.id); p != nil && (s.oscillator != n.clock.name() || w.anyTime || w.misleads) {
 			// An idle node saves its odometer only once a second.
 			b := blank{node: n, mark: p.Mark, length: time.Second + s.ranAt - s.caughtUpAt}
 			for _, o := range w.nodes {

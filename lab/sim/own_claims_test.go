@@ -1,12 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // Scripts about requests across slots that both take a claim and delete it.
@@ -26,29 +23,15 @@ func TestNoRequestTakesFromAPoolThatHasSoldOutSinceItsVote(t *testing.T) {
 
 func TestAClaimThatIsDeletedAndTakenAgainChangesItsPoolsVersion(t *testing.T) {
 	t.Parallel()
-	if err := retake(t, finalized); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestKnownW94ARetakeLeavesItsPoolsVersionUntilTheUpgradeIsFinalized(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "W94", retake(t, unfinalized))
-}
-
-func retake(t *testing.T, upgrading bool) (failure error) {
-	onPatientStageOf(t, upgrading, func(s *story) {
+	onPatientStage(t, func(s *story) {
 		s.exchange("POOL.SET {b}pool 2")
 		s.exchange("POOL.TAKE {b}pool {b}ann 2")
 		for _, request := range []string{"{d}1", "{d}2", "{d}3"} {
 			before := s.exchange("CAS.GET {b}pool").reply
 			s.coordinate("CAS.DO "+request+" DEL {b}ann TAKE {b}pool {b}ann 2", 9*stepsInAll)
-			if s.exchange("CAS.GET {b}pool").reply == before {
-				failure = fmt.Errorf("the pool is still %q", before)
-			}
+			s.require(s.exchange("CAS.GET {b}pool").reply != before, "the pool is still %q", before)
 			sums, amount := s.exchange("POOL.GET {b}pool").reply, s.exchange("GET {b}ann").reply
 			s.require(sums == "*3\r\n:2\r\n:0\r\n:2\r\n" && amount == "$1\r\n2\r\n", "the sums are %q, and the claim is %q", sums, amount)
 		}
 	})
-	return failure
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
@@ -13,7 +12,7 @@ func TestAGreedyClientGainsNothingByRestartsOrNewLeaders(t *testing.T) {
 	p := calm(4, 1)
 	p.memoryLimit = 2 << 20
 	onStageWith(t, p, 3, func(s *story, cast []*node) {
-		s.require(cast[0].gate.InUse() >= compat.Second, "the story needs replies that have owners")
+
 		requests := 0
 		flood := func(client uint32, nameBytes int) (saved int) {
 			for ; ; saved++ {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // rowWatcher watches the keys that begin with {b}.
@@ -123,23 +121,7 @@ func TestAWatcherKeepsUpWithRequestsThatAlwaysOverlap(t *testing.T) {
 
 func TestAJumpOfTheClocksEndsNoHalfOfAHoldThatARequestHasFoundHeld(t *testing.T) {
 	t.Parallel()
-	if err := jumpUnderAMark(t, finalized); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestKnownL21AJumpOfTheClocksEndsHalfAHoldUntilTheUpgradeIsFinalized(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "L21", jumpUnderAMark(t, unfinalized))
-}
-
-func jumpUnderAMark(t *testing.T, upgrading bool) (failure error) {
-	check := func(ok bool, format string, args ...any) {
-		if !ok {
-			failure = errors.Join(failure, fmt.Errorf(format, args...))
-		}
-	}
-	onPatientStageOf(t, upgrading, func(s *story) {
+	onPatientStage(t, func(s *story) {
 		s.pass(censusTime)
 		s.exchange(fmt.Sprint("SET {b}1 ann PXAT ", s.timeOfDay()/1000+600_000))
 		s.exchange("COPY {b}1 {b}2")
@@ -155,17 +137,16 @@ func jumpUnderAMark(t *testing.T, upgrading bool) (failure error) {
 		var draft kv.Draft
 		peek := func(op kv.Op) { s.leader(0).core.Read(0, new(kv.Txn), op) }
 		peek(opFunc(func(tx *kv.Txn) { frozen = tx.Freeze() }))
-		check(!readsFrozen(frozen, "{b}2"), "a script reads the other key from a frozen copy")
+		s.require(!readsFrozen(frozen, "{b}2"), "a script reads the other key from a frozen copy")
 		draft.Start(peek)
 		draft.Get([]byte("{b}2"))
-		peek(opFunc(func(tx *kv.Txn) { check(!draft.ApplyTo(tx) || tx.Blocked(), "a script reads the other key") }))
+		peek(opFunc(func(tx *kv.Txn) { s.require(!draft.ApplyTo(tx) || tx.Blocked(), "a script reads the other key") }))
 		finish(stepsInAll)
 		result, _, known := c.Outcome()
 		s.require(known && result.Applied(), "the story needs the request to commit")
-		check(read.outcome == kv.Undecided, "before the request finds one key of the hold, the other gives %q", read.reply)
+		s.require(read.outcome == kv.Undecided, "before the request finds one key of the hold, the other gives %q", read.reply)
 		s.require(s.exchange("EXISTS {b}1 {b}2").reply == ":0\r\n", "the hold does not end afterwards")
 		setClocks(0, s.nodes...)
 		s.pass(2 * censusTime)
 	})
-	return failure
 }

@@ -169,7 +169,7 @@ func TestANodeIsNotReservedForACoordinatorThatHasGivenUp(t *testing.T) {
 	defer coordinator.Close()
 	coordinator.Cluster = at.Name.Cluster
 	reserve := func(until int64) error {
-		return coordinator.Call(devtest.Context(t), at.Nodes[0].Peer(), "/member/v1/cut/reserve", map[string]int64{"ID": 1, "Until": until}, nil)
+		return coordinator.Call(devtest.Context(t), at.Nodes[0].Peer(), "/member/v2/cut/reserve", map[string]int64{"ID": 1, "Until": until}, nil)
 	}
 	if err := reserve(1); !strings.Contains(fmt.Sprint(err), "too late") {
 		t.Errorf("a stale request got %v", err)
@@ -185,6 +185,6 @@ func TestAFollowersNextCutTakesOverFromThoseThatANodeSawNoEndOf(t *testing.T) {
 	// No coordinator sends its order, and the node has missed every base.
 	for id := range int64(4) {
 		claim := map[string]int64{"ID": id + 1, "Base": id + 100, "Series": 7, "Until": 1 << 62}
-		must(t, coordinator.Call(devtest.Context(t), at.Nodes[0].Peer(), "/member/v1/cut/reserve", claim, nil))
+		must(t, coordinator.Call(devtest.Context(t), at.Nodes[0].Peer(), "/member/v2/cut/reserve", claim, nil))
 	}
 }

@@ -25,8 +25,9 @@ func watchFounding(t *testing.T, status func(step, left int) admin.Status) error
 	mux := http.NewServeMux()
 	node := httptest.NewUnstartedServer(mux)
 	at := address.Address{Host: "127.0.0.1", ClientPort: 1, PeerPort: 2, HTTPPort: node.Listener.Addr().(*net.TCPAddr).Port}
-	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"member":true}`) })
-	mux.HandleFunc("POST /v1/cut", http.NotFound)
+	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"member":true,"cluster_versions":{"oldest":1,"newest":255}}`)
+	})
 	mux.Handle("/v1/status", rpc.Get(func(*http.Request) (admin.Status, error) {
 		s := admin.Status{Confirmed: true, Available: true}
 		if step := int(asked.Add(1)); step < steps {

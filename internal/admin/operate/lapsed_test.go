@@ -3,30 +3,25 @@ package operate_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/lab/devtest"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // deliverAfterTimeout holds a request back until its sender has timed out, and returns what the node then answers.
-// The node seems not to have the unknown paths.
-func (c cluster) deliverAfterTimeout(path string, give func(context.Context, *admin.Client) error, unknown ...string) string {
+func (c cluster) deliverAfterTimeout(path string, give func(context.Context, *admin.Client) error) string {
 	target, err := url.Parse(c.Node("n0").URL)
 	must(c.t, err)
 	type request struct {
@@ -35,9 +30,7 @@ func (c cluster) deliverAfterTimeout(path string, give func(context.Context, *ad
 	}
 	held := make(chan request, 100)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if slices.Contains(unknown, r.URL.Path) {
-			http.NotFound(w, r)
-		} else if r.URL.Path != path {
+		if r.URL.Path != path {
 			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
 		} else if body, err := io.ReadAll(r.Body); err == nil {
 			held <- request{r.RequestURI, body}
@@ -59,7 +52,7 @@ func (c cluster) deliverAfterTimeout(path string, give func(context.Context, *ad
 		operator.Close()
 	}
 	late := <-held
-	answer, err := http.Post(target.String()+late.uri, "application/json", bytes.NewReader(late.body))
+	answer, err := http.Post(target.String()+late.uri, "application/json; charset=utf-8", bytes.NewReader(late.body))
 	must(c.t, err)
 	defer answer.Body.Close()
 	said, err := io.ReadAll(answer.Body)
@@ -85,18 +78,6 @@ func TestACommandThatHasTimedOutIsNotCarriedOut(t *testing.T) {
 func healAfterAnHour(ctx context.Context, operator *admin.Client) error {
 	_, err := operator.Do(ctx, admin.Command{Verb: admin.SetHealAfter, HealAfter: time.Hour})
 	return err
-}
-
-// A node of release 0.3 does not tell the time, so it is given no deadline.
-func TestKnownW63ANodeThatHasNoClockToReadCarriesOutALateCommand(t *testing.T) {
-	c := start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
-	t.Logf("%.200s", c.deliverAfterTimeout("/v1/command", healAfterAnHour, "/v1/clock"))
-	saved, err := backup.Open(t.Context(), c.backup())
-	must(t, err)
-	if saved.Settings.HealAfter == time.Hour {
-		err = errors.New("the setting has changed after its command timed out")
-	}
-	knownbug.Expect(t, "W63", err)
 }
 
 func TestAnInitThatHasTimedOutFoundsNoCluster(t *testing.T) {

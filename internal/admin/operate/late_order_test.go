@@ -71,7 +71,7 @@ func TestALateCopyOfACommandUndoesNoLaterOne(t *testing.T) {
 		late := c.overhear(pair[0])
 		before, err := operator.Do(devtest.Context(t), pair[1])
 		must(t, err)
-		answer, err := http.Post(c.Node("n0").URL+"/v1/command", "application/json", bytes.NewReader(late))
+		answer, err := http.Post(c.Node("n0").URL+"/v1/command", "application/json; charset=utf-8", bytes.NewReader(late))
 		must(t, err)
 		answer.Body.Close()
 		after, err := operator.Do(devtest.Context(t), admin.Command{Verb: admin.CancelMoves, DryRun: true})

@@ -13,7 +13,7 @@ import (
 
 // expectShutOut delivers a late copy of a command.
 func (c cluster) expectShutOut(late []byte) {
-	answer, err := http.Post(c.Node("n0").URL+"/v1/command", "application/json", bytes.NewReader(late))
+	answer, err := http.Post(c.Node("n0").URL+"/v1/command", "application/json; charset=utf-8", bytes.NewReader(late))
 	must(c.t, err)
 	answer.Body.Close()
 	if answer.StatusCode != http.StatusPreconditionFailed {
@@ -33,5 +33,5 @@ func TestARefusalShutsOutTheCopiesThatWentUnanswered(t *testing.T) {
 func TestLateCopiesOfOpenAndFinalizeAreShutOut(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 4})
 	c.expectShutOut(c.overhear(admin.Command{Verb: admin.Open}))
-	c.expectShutOut(c.overhear(admin.Command{Verb: admin.Finalize, Version: compat.Second}))
+	c.expectShutOut(c.overhear(admin.Command{Verb: admin.Finalize, Version: compat.Base}))
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -38,9 +37,6 @@ func (o Operator) AcceptLoss(ctx context.Context, opt LossOptions) error {
 	}
 	if len(ids) == 0 {
 		return errors.New("no ensemble has lost a majority of its disks, so there is nothing to give up; `tutti status` says what to do about anything that is unavailable")
-	}
-	if err := status.CheckReleasesForLoss(); err != nil {
-		return err
 	}
 	o.printAtRisk(status, ids)
 	if !opt.Confirmed {
@@ -110,9 +106,6 @@ If the cluster has had any other, start that first. It may have the newest data,
 They may not have heard that a password was revoked, so named users lose all of theirs, unless you give
 --keep-passwords. To give one back: tutti user rotate
 `, strings.Join(slices.Compact(known), ", "))
-	}
-	if s.Upgrade.Version < compat.Second {
-		o.say("This also finalizes the upgrade, so no node can go back to release 0.3 afterwards.\n")
 	}
 	var gone []string
 	for _, outage := range s.Unavailable {

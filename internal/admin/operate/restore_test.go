@@ -33,9 +33,7 @@ func TestARestoreGoesOnWithNodesThatWereStillStartingWhenItBegan(t *testing.T) {
 			started.Store(true)
 			rpc.Fail(w, rpc.Refuse("already initialised"))
 		} else if r.URL.Path == "/healthz" {
-			fmt.Fprintf(w, `{"member":%t}`, started.Load())
-		} else if r.URL.Path == "/v1/cut" {
-			w.WriteHeader(http.StatusMethodNotAllowed)
+			fmt.Fprintf(w, `{"member":%t,"cluster_versions":{"oldest":1,"newest":255}}`, started.Load())
 		} else {
 			_ = json.NewEncoder(w).Encode(admin.Leaders{Restoring: 7})
 		}

@@ -2,6 +2,7 @@ package operate_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -25,8 +26,8 @@ func TestARebalanceThatIsFollowedWaitsForANodeThatIsSetAside(t *testing.T) {
 	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		mu.Lock()
 		defer mu.Unlock()
-		if r.URL.Path == "/v1/cut" {
-			w.WriteHeader(http.StatusMethodNotAllowed) // This is how a client tells the release.
+		if r.URL.Path == "/healthz" {
+			fmt.Fprint(w, `{"member":true,"cluster_versions":{"oldest":1,"newest":255}}`)
 			return
 		}
 		if r.URL.Path == "/v1/command" {
@@ -39,10 +40,7 @@ func TestARebalanceThatIsFollowedWaitsForANodeThatIsSetAside(t *testing.T) {
 		if orders > 1 && !slow.Aside {
 			sound.Peers, sound.PlannedPeers, slow.Peers, slow.PlannedPeers = 8, 8, 8, 8
 		}
-		json.NewEncoder(w).Encode(struct {
-			Member bool `json:"member"`
-			admin.Plan
-		}{true, admin.Plan{Cluster: "00000000000000c1", Revision: 1, Done: true, Nodes: []admin.Load{sound, slow}}})
+		json.NewEncoder(w).Encode(admin.Plan{Cluster: "00000000000000c1", Revision: 1, Done: true, Nodes: []admin.Load{sound, slow}})
 	})
 	server.Start()
 	operator, err := admin.NewClient([]string{at.String()}, auth.Client{})

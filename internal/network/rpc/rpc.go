@@ -136,6 +136,7 @@ func (c Caller) Open(ctx context.Context, hostPort, path string, in any) (io.Rea
 		return nil, err
 	}
 	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("User-Agent", agent)
 	askForProgress(req)
 	if c.Cluster != 0 {
 		req.Header.Set(clusterHeader, meta.Name{Cluster: c.Cluster, Generation: c.Generation}.String())

@@ -6,17 +6,13 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/tcp"
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // The lane of flashes has the handshake of any other. After that its bytes mean nothing, and only the time at which the
 // kernel got them does. The beacon's thread cannot encrypt, so with TLS it sends records that were sealed beforehand.
-// Until compat.Second is in use, the other end may not understand those, and the lane runs beneath TLS.
 
 var flashByte = []byte{0}
-
-func (t *Transport) sealsFlashes() bool { return t.cfg.TLS != nil && t.cfg.InUse() >= compat.Second }
 
 // tendEvery is how often a lane of flashes carries something in any case, which keeps it open and finds it broken.
 const tendEvery = 5 * time.Second
@@ -38,8 +34,6 @@ func (b *Beacon) Aim(to quorum.NodeID) {
 			c.stock.SendOne()
 			t.spawn(c.closeIfStalled)
 		}
-	case c != nil && t.sealsFlashes():
-		t.spawn(c.close)
 	case due && t.link(route{to, Control}).current() != nil:
 		l.tendedAt = time.Now()
 		t.Send(to, flashes, nil)

@@ -3,30 +3,25 @@ package transport
 import (
 	"net/http"
 	"net/http/httptest"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/beacon"
-	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
-// newTLSPair returns nodes at the first cluster version, of which a has dialled b. Neither rests its beacon.
-func newTLSPair(t *testing.T, flashAfter time.Duration) (a, b *node, finalize func()) {
+// newTLSPair returns nodes, of which a has dialled b. Neither rests its beacon.
+func newTLSPair(t *testing.T, flashAfter time.Duration) (a, b *node) {
 	certified := httptest.NewTLSServer(nil)
 	t.Cleanup(certified.Close)
 	a, b = newPair(t)
-	var version atomic.Value
-	version.Store(compat.First)
 	for _, n := range []*node{a, b} {
-		n.cfg.InUse = func() compat.Version { return version.Load().(compat.Version) }
 		n.beacon.Close()
 		n.beacon = beacon.Start(flashAfter)
 	}
 	a.cfg.TLS = certified.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
 	go b.Serve(ListenTLS(b.listener, certified.TLS))
 	a.reach(t, b, "heartbeat")
-	return a, b, func() { version.Store(compat.Second) }
+	return a, b
 }
 
 // awaitFlashes returns when flashes have been passing for a while in each direction.
@@ -47,13 +42,8 @@ func awaitFlashes(t *testing.T, a, b *node, while time.Duration) {
 	}
 }
 
-func TestFlashesPassBothWaysAtEitherVersionAndAreNotDelivered(t *testing.T) {
-	a, b, finalize := newTLSPair(t, time.Millisecond)
-	awaitFlashes(t, a, b, 50*time.Millisecond)
-	if c := b.link(route{a.id, flashes}).current(); c.underlay != nil {
-		t.Error("flashes are sealed while the other node may be unable to read them")
-	}
-	finalize()
+func TestFlashesPassBothWaysWithinTLSAndAreNotDelivered(t *testing.T) {
+	a, b := newTLSPair(t, time.Millisecond)
 	var sealed *conn
 	eventually(t, "a sealed lane", func() bool {
 		(*Beacon)(a.Transport).Aim(b.id)
@@ -74,8 +64,7 @@ func TestBytesBeneathTLSAreNoSignOfLife(t *testing.T) {
 	for _, lane := range []Lane{Control, flashes} {
 		for kind, start := range map[string]string{"junk": "", "endless record": "\x17\x03\x03\x40\x00"} {
 			t.Run(lane.String()+" "+kind, func(t *testing.T) {
-				a, b, finalize := newTLSPair(t, time.Hour)
-				finalize()
+				a, b := newTLSPair(t, time.Hour)
 				var near *conn
 				eventually(t, "the lane", func() bool {
 					(*Beacon)(a.Transport).Aim(b.id)

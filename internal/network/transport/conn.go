@@ -18,11 +18,9 @@ import (
 type conn struct {
 	link   *link
 	stream net.Conn
-	// bare is what is read and written: the stream or, for flashes that are not sealed, its socket.
-	bare net.Conn
-	// underlay is nil unless bare has TLS.
+	// underlay is nil without TLS.
 	underlay *underlay
-	// stock is nil except for sealed flashes. Only Beacon.Aim refills it.
+	// stock is nil except for flashes within TLS. Only Beacon.Aim refills it.
 	stock   *beacon.Stock
 	raw     direct.Trier // nil if the socket cannot be written to directly
 	dialled bool         // by this node
@@ -36,18 +34,15 @@ type conn struct {
 	unflash atomic.Pointer[func()]
 }
 
-// newConn takes the lane that the hello has named.
-func newConn(l *link, stream net.Conn, lane Lane, dialled bool) *conn {
-	c := &conn{link: l, stream: stream, bare: stream, dialled: dialled, opened: time.Now()}
+func newConn(l *link, stream net.Conn, dialled bool) *conn {
+	c := &conn{link: l, stream: stream, dialled: dialled, opened: time.Now()}
 	if peeked, ok := stream.(*peekedConn); ok {
 		stream = peeked.Conn
 	}
-	if lane == flashes {
-		c.bare = socket(stream)
-	} else if secured, ok := stream.(*tls.Conn); ok {
+	if secured, ok := stream.(*tls.Conn); ok {
 		c.underlay, _ = secured.NetConn().(*underlay)
 	}
-	if lane == sealedFlashes && c.underlay != nil {
+	if l.lane == flashes && c.underlay != nil {
 		c.stock = new(beacon.Stock)
 		c.underlay.stock.Store(c.stock)
 		c.restock()
@@ -100,7 +95,7 @@ func (c *conn) read() {
 // Read reads from the stream. Any byte counts as use, since on a slow link one frame may take longer
 // than a connection is allowed to be idle.
 func (c *conn) Read(b []byte) (int, error) {
-	n, err := c.bare.Read(b)
+	n, err := c.stream.Read(b)
 	c.used.Store(true)
 	if n > 0 && c.underlay != nil {
 		c.underlay.vouch()
@@ -119,7 +114,7 @@ func (c *conn) write(f *frame) {
 	}
 	for {
 		rest := f.bytes[f.sent:]
-		n, err := c.bare.Write(rest[:min(len(rest), pieceBytes)])
+		n, err := c.stream.Write(rest[:min(len(rest), pieceBytes)])
 		if c.wrote(f, n) {
 			return
 		}

@@ -38,16 +38,12 @@ func (l *link) dial(ctx context.Context, old *conn) error {
 	if stream = direct.Conn(stream); t.cfg.TLS != nil {
 		stream = clientTLS(stream, t.cfg.TLS, node.PeerAddr)
 	}
-	lane := l.lane
-	if lane == flashes && t.sealsFlashes() {
-		lane = sealedFlashes
-	}
 	err = greet(ctx, stream, 2*patience, func() error {
-		if _, err := stream.Write(hello{t.cfg.Cluster, t.cfg.Self, l.peer, lane}.encode()); err != nil {
+		if _, err := stream.Write(hello{t.cfg.Cluster, t.cfg.Self, l.peer, l.lane}.encode()); err != nil {
 			return err
 		}
 		err := readVerdict(stream)
-		if err == nil && lane == sealedFlashes && cmp.Or(l.current(), old) == old {
+		if err == nil && l.lane == flashes && t.cfg.TLS != nil && cmp.Or(l.current(), old) == old {
 			_, err = stream.Write(flashByte) // for which the other end waits
 		}
 		return err
@@ -55,7 +51,7 @@ func (l *link) dial(ctx context.Context, old *conn) error {
 	if err != nil {
 		return err
 	}
-	c := newConn(l, stream, lane, true)
+	c := newConn(l, stream, true)
 	if !l.adopt(c, old) || !t.spawn(c.read) {
 		c.close()
 	}
@@ -80,7 +76,7 @@ func (t *Transport) answer(stream net.Conn) {
 		return v
 	})
 	if err == nil {
-		newConn(t.link(route{h.from, min(h.lane, flashes)}), stream, h.lane, false).read()
+		newConn(t.link(route{h.from, h.lane}), stream, false).read()
 	}
 }
 

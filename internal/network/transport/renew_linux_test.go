@@ -8,8 +8,6 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-
-	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
 // A certified node shows whichever certificate it has last been given.
@@ -21,10 +19,9 @@ type certified struct {
 	refused atomic.Int64
 }
 
-func certify(t *testing.T, n *node, version compat.Version) *certified {
+func certify(t *testing.T, n *node) *certified {
 	c := &certified{node: n}
 	c.replaceCertificate(t)
-	n.cfg.InUse, n.cfg.MayRead = func() compat.Version { return version }, func(compat.Version) bool { return true }
 	n.cfg.TLS = &tls.Config{
 		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.own.Load(), nil },
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.own.Load(), nil },
@@ -72,24 +69,19 @@ func awaitLanes(t *testing.T, a, b *certified) {
 }
 
 func TestQuietLanesMoveToTheNewCertificateOfEitherEnd(t *testing.T) {
-	for name, version := range map[string]compat.Version{"bare flashes": compat.First, "sealed flashes": compat.Second} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			lower, higher := newPair(t)
-			a, b := certify(t, lower, version), certify(t, higher, version)
-			for _, renewed := range [][]*certified{nil, {a}, {b}, {a, b}} {
-				for _, n := range renewed {
-					n.replaceCertificate(t)
-				}
-				awaitLanes(t, a, b)
-			}
-		})
+	lower, higher := newPair(t)
+	a, b := certify(t, lower), certify(t, higher)
+	for _, renewed := range [][]*certified{nil, {a}, {b}, {a, b}} {
+		for _, n := range renewed {
+			n.replaceCertificate(t)
+		}
+		awaitLanes(t, a, b)
 	}
 }
 
 func TestALaneKeepsItsConnectionWhileTheNewCertificateIsRefused(t *testing.T) {
 	lower, higher := newPair(t)
-	a, b := certify(t, lower, compat.Second), certify(t, higher, compat.Second)
+	a, b := certify(t, lower), certify(t, higher)
 	a.reach(t, b.node, "before")
 	old := a.link(route{b.id, Control}).current()
 	b.wary.Store(true)

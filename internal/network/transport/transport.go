@@ -31,11 +31,9 @@ const (
 	Data
 	// flashes is the beacon's.
 	flashes
-	// sealedFlashes stands for flashes in a hello, and says that they stay within TLS.
-	sealedFlashes
 )
 
-func (l Lane) String() string { return [...]string{"control", "data", "flashes", "sealed flashes"}[l] }
+func (l Lane) String() string { return [...]string{"control", "data", "flashes"}[l] }
 
 // Config ties a Transport to its node. The functions are called on many goroutines, never
 // from Send or Flush, and must not call Close.

@@ -66,8 +66,8 @@ func newNode(t testing.TB, id quorum.NodeID) *node {
 	n.Transport = New(Config{
 		Self: id, Cluster: testCluster, Meta: n.meta.Load, FlashAfter: 20 * time.Millisecond,
 		Receive: func(_ quorum.NodeID, payload []byte) { n.received.Write(payload) },
-		InUse:   compat.FirstGate().InUse,
-		MayRead: func(needs compat.Version) bool { return needs == compat.First },
+		InUse:   compat.BaseGate().InUse,
+		MayRead: func(needs compat.Version) bool { return needs == compat.Base },
 		Refused: func(err error) { n.refusals <- err },
 		Log:     slog.New(slog.NewTextHandler(&n.log, nil)),
 	})
@@ -349,19 +349,19 @@ func TestASlowFrameIsNotIdleness(t *testing.T) {
 		// The frame takes at least a second, which is more than two of these periods.
 		const idleAfter = 400 * time.Millisecond
 		near, far := net.Pipe()
-		sender := newConn(&link{t: &Transport{idleAfter: idleAfter}}, near, Data, true)
+		sender := newConn(&link{t: &Transport{idleAfter: idleAfter}}, near, true)
 		received := 0
 		receiving := &Transport{idleAfter: idleAfter, ctx: t.Context(), cfg: Config{
 			Meta:    func() *meta.State { return new(meta.State) },
 			MayRead: func(compat.Version) bool { return true },
 			Receive: func(_ quorum.NodeID, payload []byte) { received += len(payload) },
 		}}
-		receiver := newConn(&link{t: receiving}, slowConn{far}, Data, true)
+		receiver := newConn(&link{t: receiving}, slowConn{far}, true)
 		sender.closeWhenIdle()
 
 		f := newFrame()
 		f.add(make([]byte, MaxPayload))
-		f.seal(compat.First)
+		f.seal(compat.Base)
 		go sender.write(f)
 		receiver.read() // until the connection has been idle for a period
 		if received != MaxPayload {

@@ -24,11 +24,11 @@ import (
 //	frame:   checksum of the rest (4), length (4), cluster version (1), payloads
 //
 // A frame has the newest compat.Version that its payloads may need. All releases that share a cluster have this much
-// in common, so raising the hello's version would stop every node for an upgrade.
+// in common, so raising the hello's version stops every node for an upgrade, as it did for compat.Base.
 // No HTTP request or TLS record begins as the magic does.
 const (
 	magic   = "\xf7tutti"
-	version = 9
+	version = 10
 
 	checksumBytes = 4
 	helloBytes    = len(magic) + 1 + 3*8 + 1 + checksumBytes
@@ -78,7 +78,7 @@ func readHello(in io.Reader) (hello, error) {
 	}
 	r := codec.NewReader(b[start:])
 	h := hello{meta.ClusterID(r.Fixed()), quorum.NodeID(r.Fixed()), quorum.NodeID(r.Fixed()), Lane(r.Byte())}
-	if !intact(b) || h.from == 0 || h.lane > sealedFlashes {
+	if !intact(b) || h.from == 0 || h.lane > flashes {
 		return hello{}, errDamaged
 	}
 	return h, nil

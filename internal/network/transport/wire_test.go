@@ -13,7 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
-func framed(payload []byte) []byte { return framedAt(compat.First, payload) }
+func framed(payload []byte) []byte { return framedAt(compat.Base, payload) }
 
 func framedAt(needs compat.Version, payload []byte) []byte {
 	f := newFrame()

@@ -12,20 +12,17 @@ import (
 // Version names a set of formats. Each has all those of the one before it, so bytes say by themselves which format they have.
 type Version uint8
 
-const (
-	// First is the version of release 0.3, and of whatever does not name one.
-	First Version = 1
-	// Second is the version of release 0.4.
-	Second Version = 2
-)
+// Base is the version of release 0.5. No node shares a cluster with an older release, which is left by one planned stop.
+// So the data of versions 1 and 2 counts as this one's from the moment that it is opened.
+const Base Version = 3
 
 // Release is the versions at which this program can run. CONTRIBUTING.md says how to add one.
-var Release = Range{Oldest: 1, Newest: 2}
+var Release = Range{Oldest: 3, Newest: 3}
 
 // ErrRelease means that only another release will do.
 var ErrRelease = errors.New("wrong release")
 
-// Range is the versions at which some release can run. The zero Range is that of one from before there were any.
+// Range is the versions at which some release can run. The zero Range is that of one that names none.
 type Range struct {
 	Oldest Version `json:"oldest"`
 	Newest Version `json:"newest"`
@@ -39,6 +36,11 @@ func (r Range) String() string {
 		return fmt.Sprintf("cluster version %d", r.Newest)
 	}
 	return fmt.Sprintf("cluster versions %d to %d", r.Oldest, r.Newest)
+}
+
+// Overlaps reports whether two releases have a version in common.
+func (r Range) Overlaps(other Range) bool {
+	return r.Oldest <= other.Newest && other.Oldest <= r.Newest
 }
 
 // Check returns ErrRelease, and what to do, unless the range has v.
@@ -61,9 +63,6 @@ type Standing struct {
 	// Stamp is the version that a release must know to open its data directory.
 	Stamp Version `json:"stamp"`
 }
-
-// FirstStanding is that of a node whose record names none.
-var FirstStanding = Standing{Range{First, First}, First}
 
 // Append encodes s.
 func (s Standing) Append(b []byte) []byte {

@@ -26,8 +26,8 @@ func NewGate(release Range, stamp Version, save func(stamp Version) error) *Gate
 	return g
 }
 
-// FirstGate returns the Gate of a node that knows only the first version.
-func FirstGate() *Gate { return NewGate(FirstStanding.Range, First, nil) }
+// BaseGate returns the Gate of a node that knows only Base.
+func BaseGate() *Gate { return NewGate(Range{Base, Base}, Base, nil) }
 
 // InUse returns the newest version whose formats the node may write and send.
 func (g *Gate) InUse() Version { return Version(g.inUse.Load()) }

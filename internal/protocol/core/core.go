@@ -68,7 +68,7 @@ type Config struct {
 	Token *Token
 	// Founder says that this process was running before any node had started in the cluster, and that it has not done so itself until now.
 	Founder bool
-	// Gate is nil for a node that knows only the first version. Its driver keeps it up to date.
+	// Gate is nil for a node that knows only compat.Base. Its driver keeps it up to date.
 	Gate *compat.Gate
 	// MemoryLimit is roughly how many bytes the keys may take, or zero.
 	MemoryLimit int64
@@ -151,14 +151,14 @@ type Core struct {
 
 // New returns a node that has just started with the given disk.
 func New(cfg Config, image *Image) (*Core, error) {
-	state, err := image.finish()
+	state, err := image.Finish()
 	if err != nil {
 		return nil, err
 	}
 	if cfg.Token == nil {
 		cfg.Token = new(Token)
 	}
-	cfg.Gate = cmp.Or(cfg.Gate, compat.FirstGate())
+	cfg.Gate = cmp.Or(cfg.Gate, compat.BaseGate())
 	// The disk may hold formats that its metadata does not show. Going by the stamp would cut off nodes that still lack theirs.
 	cfg.Gate.UseIfStamped(max(image.inUse, state.Cluster.Version))
 	now, started := cfg.Clock.Now(), cfg.waypoint()
@@ -183,7 +183,6 @@ func New(cfg Config, image *Image) (*Core, error) {
 		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),
 		DiskLags:     cfg.DiskLags,
 		Hub:          cfg.Hub,
-		InUse:        cfg.Gate.InUse,
 		Budgets:      new(ensemble.Budgets),
 	}}
 	c.env.LastLoss.Store(state.Name().Generation)

@@ -22,13 +22,13 @@ type Disk interface {
 // Partition zero is the node's own:
 //
 //	a  the version of this layout, and the cluster's secret, without which no key can be loaded
-//	d  the odometer
-//	D  the odometer and a waypoint, in place of d from the second cluster version on
+//	d  the odometer, if the oscillator has no name
+//	D  the odometer and a waypoint
 //	l  the lost nodes
 //	m  a record of the metadata
 //	r  the metadata's revision
 //	t  the stamp of the last batch; see Token
-//	v  the cluster version in use, unless that is the first
+//	v  the cluster version in use
 //
 // Each peer has another:
 //
@@ -108,9 +108,6 @@ func (r *recorder) stamp(stamp uint64) int {
 }
 
 func (r *recorder) inUse(v compat.Version) int {
-	if v == compat.First {
-		return 0
-	}
 	return r.save(ownPartition, append(r.start(inUseTag), byte(v)))
 }
 

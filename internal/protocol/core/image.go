@@ -200,9 +200,9 @@ func (p *peerImage) separateDraft() {
 	}
 }
 
-// finish checks what must hold between records. The digests catch keys that have gone
-// missing or come back, which no checksum of the store would.
-func (im *Image) finish() (*meta.State, error) {
+// Finish follows the last Load, returns the metadata, and may be repeated. It checks what must hold between records.
+// The digests catch keys that have gone missing or come back, which no checksum of the store would.
+func (im *Image) Finish() (*meta.State, error) {
 	if im.Empty() {
 		return nil, ErrNoCluster
 	}

@@ -84,7 +84,7 @@ func (old *OldImage) Converted(disk Disk, permit func(*meta.State) error) (func(
 	if im.Empty() {
 		return func(from snapshot.Cursor, _ int) snapshot.Cursor { return from.NextRound() }, nil
 	}
-	state, err := im.finish()
+	state, err := im.Finish()
 	if err == nil {
 		err = permit(state)
 	}

@@ -2,7 +2,6 @@ package core
 
 import (
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
@@ -21,7 +20,7 @@ const patrolLeases = 2
 // tick must be called only by the root's leader.
 func (p *patrol) tick(c *Core) {
 	env := &c.env
-	if env.Now < p.roundEnds || env.InUse() < compat.Second {
+	if env.Now < p.roundEnds {
 		return
 	}
 	p.roundEnds = env.Now.Add(env.Leases.Patience(patrolLeases))

@@ -13,7 +13,7 @@ import (
 func TestASliceOfTheSnapshotHasAtMostOneLargeValue(t *testing.T) {
 	image, err := seeded(t).load()
 	must(t, err)
-	state, err := image.finish()
+	state, err := image.Finish()
 	must(t, err)
 	const keys, valueBytes = 60, 100_000
 	var d ensemble.Durable

@@ -1,10 +1,5 @@
 package core
 
-import (
-	"github.com/brightgate/tutti/internal/protocol/compat"
-	"github.com/brightgate/tutti/internal/protocol/elapsed"
-)
-
 // Syncs makes one batch for the disk out of those of all the lanes. One goroutine drives it, while the Core and
 // its lanes go on. For each batch it calls, in this order:
 //
@@ -26,11 +21,7 @@ type Syncs struct {
 func (s *Syncs) Stamp(disk Disk) {
 	c, at := s.core, s.core.instant()
 	s.records.disk = disk
-	var waypoint elapsed.Waypoint
-	if c.cfg.Gate.InUse() >= compat.Second {
-		waypoint = c.cfg.waypoint()
-	}
-	s.records.odometer(at.Mileage, waypoint)
+	s.records.odometer(at.Mileage, c.cfg.waypoint())
 	s.records.inUse(c.cfg.Gate.InUse())
 	s.stamp++
 	s.records.stamp(s.stamp)

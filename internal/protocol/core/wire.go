@@ -35,7 +35,7 @@ const (
 	tagReceipt
 	tagUrgent  // other messages, with their length, among heartbeats
 	tagSettle  // a participant.Message
-	tagHail    // from the root's leader, since compat.Second
+	tagHail    // from the root's leader
 	tagPresent // the answer to that
 )
 

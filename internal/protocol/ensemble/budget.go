@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
@@ -52,7 +51,7 @@ type budgeting struct {
 func (b budgeting) need(caller uint32) room.Need {
 	p, env := b.lead.peer, b.lead.peer.env
 	need := room.Need{Client: b.pass.Client, Caller: cmp.Or(caller, b.pass.Caller, b.pass.Connection), Copies: len(p.members)}
-	if need.Client != 0 && env.InUse() >= compat.Second {
+	if need.Client != 0 {
 		need.Owners = &env.Budgets.Owners
 	}
 	return need

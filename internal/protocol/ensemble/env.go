@@ -6,7 +6,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
@@ -144,8 +143,6 @@ type Host struct {
 	// SyncTime returns how long the syncs of this node or a neighbour have lately taken.
 	SyncTime func(quorum.NodeID) time.Duration
 
-	// InUse returns the cluster version whose formats this node may use.
-	InUse   func() compat.Version
 	Budgets *Budgets
 	// Hub takes the news of ensembles that are watched.
 	Hub *watch.Hub

@@ -1,7 +1,6 @@
 package ensemble
 
 import (
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
@@ -24,7 +23,7 @@ func (s *sparing) mustHollow(source repair.Summary) bool {
 	p, env := s.peer, s.peer.env
 	fits := source.Bytes <= s.slightlyGrown() || int64(source.Bytes-p.Keys.Bytes()) <= env.Headroom+int64(s.drafted)
 	blocked := env.RepairRoom < 0 && s.hasLargeDraft() && env.largeRepair == p && env.Now >= env.largeRepairAt.Add(env.stall())
-	return fits && blocked && !p.View.Founding() && env.InUse() >= compat.Second
+	return fits && blocked && !p.View.Founding()
 }
 
 // askToHollow follows a seal that this peer sits out.

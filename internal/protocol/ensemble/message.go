@@ -73,7 +73,6 @@ const (
 	// SitsOut answers a Seal for which an unproven peer has no room, so that the leader may vouch for it all the same.
 	SitsOut
 	// Cramped answers a Seal for which a peer has no room beside its old state. Passed then says what is committed.
-	// Both need the second cluster version.
 	Cramped
 	Passed
 	kinds

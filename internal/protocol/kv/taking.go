@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -74,7 +73,7 @@ func (ps Pools) NoteTake(m table.Mark, placed bool) {
 // noteRetake is told of each new claim. A mark tells a take from a change of timer by its two values, which does not
 // work if the claim equals one that its request has just deleted.
 func (ps Pools) noteRetake(key, value []byte) {
-	if !ps.isStep || ps.find(key) < 0 || ps.basis.Formats < compat.Second {
+	if !ps.isStep || ps.find(key) < 0 {
 		return
 	}
 	if stored, _ := ps.basis.get(key, 0); bytes.Equal(stored.Value, value) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -25,8 +24,6 @@ type Basis struct {
 	Generation uint32
 	// LastLoss is the generation in which, as far as the node knows, any ensemble last gave up data, or zero.
 	LastLoss uint32
-	// Formats is the cluster version whose forms may be written.
-	Formats compat.Version
 	// Settled is set if every write so far is committed.
 	Settled bool
 	// ErasuresSettled is set if every delete is.

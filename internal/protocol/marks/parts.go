@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -204,7 +203,7 @@ const longestAttempt = ticketLife + ticketLife/10
 
 // holdDate is for each request that makes a mark, or joins it.
 func holdDate(m *table.Mark, b *kv.Basis) {
-	if date, now := m.Due().Wall, b.Now; date != table.NoExpiry.Wall && b.Formats >= compat.Second {
+	if date, now := m.Due().Wall, b.Now; date != table.NoExpiry.Wall {
 		m.DecidedBy = max(m.DecidedBy, now.Elapsed+min(elapsed.Time(date-now.Wall), longestAttempt))
 	}
 }

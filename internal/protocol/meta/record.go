@@ -126,7 +126,7 @@ type Node struct {
 	Awaited bool
 	// Aside is set while the node says that it is set aside as slow.
 	Aside bool
-	// Versions is as the node has last reported.
+	// Versions is as the node has last reported. It is below compat.Base until the node has run a release that knows that.
 	Versions compat.Standing
 }
 
@@ -152,8 +152,8 @@ const (
 	usersTag    = 'u'
 	// closedTag takes the place of ensembleTag in the body of a closed ensemble's record, but not in its key.
 	closedTag = 'E'
-	// upgradedTag likewise takes the place of clusterTag, and is followed by the versions, unless both are the first.
-	upgradedTag = 'C'
+	// versionedTag likewise takes the place of clusterTag, and is followed by the versions. Older releases stored bodies without it.
+	versionedTag = 'C'
 )
 
 // Key implements Record.
@@ -189,11 +189,11 @@ func ReadRecord(r *codec.Reader) Record {
 		rec = new(Users)
 	case ensembleTag, closedTag:
 		rec = &Ensemble{Closed: tag == closedTag}
-	case upgradedTag:
-		rec = &Cluster{Version: compat.Version(r.Byte()), Required: compat.Version(r.Byte())}
+	case versionedTag:
+		rec = &Cluster{Version: max(compat.Version(r.Byte()), compat.Base), Required: max(compat.Version(r.Byte()), compat.Base)}
 	default:
 		r.Require(tag == clusterTag)
-		rec = &Cluster{Version: compat.First, Required: compat.First}
+		rec = &Cluster{Version: compat.Base, Required: compat.Base}
 	}
 	rec.readBody(r)
 	*rec.revision() = Revision(r.Uint())
@@ -201,11 +201,7 @@ func ReadRecord(r *codec.Reader) Record {
 }
 
 func (c *Cluster) appendBody(b []byte) []byte {
-	if c.Version == compat.First && c.Required == compat.First {
-		b = append(b, clusterTag)
-	} else {
-		b = append(b, upgradedTag, byte(c.Version), byte(c.Required))
-	}
+	b = append(b, versionedTag, byte(c.Version), byte(c.Required))
 	b = codec.AppendBytes(codec.AppendFixed(b, c.ID), c.Secret[:])
 	b = codec.AppendUint(codec.AppendUint(b, c.Ensembles), c.Peers)
 	b = codec.AppendUint(codec.AppendInt(b, c.Lease), c.Generation)
@@ -241,7 +237,7 @@ const (
 	shunnedBit
 	awaitedBit
 	asideBit
-	// versionsBit says that the node's versions follow.
+	// versionsBit says that the node's versions follow. Older releases stored records without them.
 	versionsBit
 )
 
@@ -267,10 +263,7 @@ func (n *Node) appendBody(b []byte) []byte {
 	if n.Aside {
 		conditions |= asideBit
 	}
-	if b = codec.AppendUint(b, n.State); n.Versions == compat.FirstStanding {
-		return codec.AppendUint(b, conditions)
-	}
-	return n.Versions.Append(codec.AppendUint(b, conditions|versionsBit))
+	return n.Versions.Append(codec.AppendUint(codec.AppendUint(b, n.State), conditions|versionsBit))
 }
 
 func (n *Node) readBody(r *codec.Reader) {
@@ -284,7 +277,7 @@ func (n *Node) readBody(r *codec.Reader) {
 	n.Shunned = conditions&shunnedBit != 0
 	n.Awaited = conditions&awaitedBit != 0
 	n.Aside = conditions&asideBit != 0
-	if n.Versions = compat.FirstStanding; conditions&versionsBit != 0 {
+	if conditions&versionsBit != 0 {
 		n.Versions = compat.ReadStanding(r)
 	}
 	r.Require(n.ID != 0)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -70,40 +69,16 @@ func giveUp(ids []quorum.EnsembleID, inDoubt map[quorum.EnsembleID]bool, now uin
 			}
 		}
 		var records []meta.Record
-		var founders quorum.List
 		for i, list := range fleet(s, new(health)).Repair(lists) {
 			if list = keepCopies(copies(lost[i]), list); len(list) == 0 {
 				return nil, fmt.Errorf("no node is left to hold ensemble %d; join one first", lost[i].ID)
 			}
-			founders = append(founders, list.Without(founders...)...)
 			if lost[i].View.Founding() && !inDoubt[lost[i].ID] {
 				records = append(records, refound(lost[i], list, lost[i].View.Generation))
 			} else {
 				records = append(records, refound(lost[i], list, generation))
 			}
 		}
-		if rootWasLost := inDoubt != nil; len(records) == 0 && !rootWasLost || s.Cluster.Required >= compat.Second {
-			return records, nil
-		}
-		c, err := shutOutFirstVersion(s, founders)
-		if err != nil {
-			return nil, err
-		}
-		return append(records, c), nil
+		return records, nil
 	}
-}
-
-// shutOutFirstVersion finalizes the upgrade from release 0.3, which takes a lost decision for a commit, and so would apply
-// part of a request across slots. No node can then join with that release, or go back to it. One that is down and is no founder
-// need not be waited for: it exits when it hears of this, and the root gives it no peer before then.
-func shutOutFirstVersion(s *meta.State, founders quorum.List) (*meta.Cluster, error) {
-	for _, n := range s.Nodes() {
-		if n.Versions.Newest == compat.First && (alive(n) || founders.Has(n.ID)) {
-			// It may only just have been upgraded.
-			return nil, fmt.Errorf("node %s last ran release 0.3, so start it on this one, or declare it lost if its disk is gone: %w", n.Name, ErrBusy)
-		}
-	}
-	c := clone(s.Cluster)
-	c.Required = compat.Second
-	return c, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -57,7 +58,7 @@ func newModel(t rapid.TB, nodes, zones, peers, ensembles int) *model {
 func name(i int) string { return fmt.Sprint("n", i) }
 
 func (m *model) newNode(i int) meta.Node {
-	return meta.Node{ID: quorum.NodeID(m.rng.Uint64()), Name: name(i), Zone: fmt.Sprint(i % m.zones)}
+	return meta.Node{ID: quorum.NodeID(m.rng.Uint64()), Name: name(i), Zone: fmt.Sprint(i % m.zones), Versions: thisRelease}
 }
 
 func (m *model) node(i int) *meta.Node { return named(m.s, name(i)) }
@@ -305,3 +306,5 @@ func (m *model) checkEven() {
 		}
 	}
 }
+
+var thisRelease = compat.Standing{Range: compat.Release}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/placement"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -125,9 +124,6 @@ func (r *Root) plan(d *draft) {
 
 // shortenSalvaged takes the lists that have kept every copy after a loss back to the usual length.
 func shortenSalvaged(s *meta.State, f placement.Fleet, lists []quorum.List) {
-	if s.Cluster.Required < compat.Second {
-		return // A leader of release 0.3 would take no step towards a shorter list.
-	}
 	for i, list := range f.Shorten(lists) {
 		if s.Ensemble(quorum.EnsembleID(i)).View.Generation != s.Cluster.Generation {
 			lists[i] = list

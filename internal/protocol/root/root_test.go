@@ -400,7 +400,7 @@ func TestAFounderIsNotLeftOutForTheTimeThatItWasDown(t *testing.T) {
 func TestAJoinIsAnsweredBeforeAnyViewNeedsTheJoiner(t *testing.T) {
 	m := settledModel(t, 1, 1, 4)
 	r := New(m.now)
-	r.Submit(Join(meta.Node{ID: 99, Name: "joiner"}), func(error) {})
+	r.Submit(Join(meta.Node{ID: 99, Name: "joiner", Versions: thisRelease}), func(error) {})
 	planned := false
 	for _, rec := range r.Decide(m.now, m.s, func(quorum.NodeID) bool { return true }) {
 		if e, ok := rec.(*meta.Ensemble); ok {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -28,10 +27,8 @@ func TestAListThatIsTooLongDropsTheMembersThatAreLeastNeeded(t *testing.T) {
 			c.before(m)
 			m.run(4 * lease)
 			long.View.Version, long.Leader, long.Preferred = 100, m.s.Ensemble(0).Leader, m.node(6).ID
-			cluster := clone(m.s.Cluster)
-			cluster.Required = compat.Second
-			long.Revision, cluster.Revision = m.s.Revision+1, m.s.Revision+1
-			m.s, _ = m.s.Merge(meta.Delta{From: m.s.Revision, To: m.s.Revision + 1, Records: []meta.Record{long, cluster}})
+			long.Revision = m.s.Revision + 1
+			m.s, _ = m.s.Merge(meta.Delta{From: m.s.Revision, To: m.s.Revision + 1, Records: []meta.Record{long}})
 			m.failOver()
 			m.settle()
 

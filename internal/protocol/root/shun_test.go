@@ -21,7 +21,7 @@ func TestANewLeaderKnowsWhichNodesToAvoid(t *testing.T) {
 		t.Fatal("the move is not called off")
 	}
 	// The node restarts, and so joins again.
-	m.must(Join(meta.Node{ID: spare, Name: name(5), Zone: m.node(5).Zone}))
+	m.must(Join(meta.Node{ID: spare, Name: name(5), Zone: m.node(5).Zone, Versions: thisRelease}))
 	m.failOver()
 	if m.run(leases(m.s, shunFor-1)); isTried() {
 		t.Error("the new leader moves a peer onto the node too soon")

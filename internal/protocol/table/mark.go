@@ -38,7 +38,7 @@ type Mark struct {
 	MarkNotes
 }
 
-// MarkNotes are stored in forms of their own, and so may be set only once compat.Second is in use.
+// MarkNotes are stored in forms of their own.
 type MarkNotes struct {
 	// DecidedBy is when none of its requests can still take effect. It is zero unless the key has a date.
 	DecidedBy elapsed.Time

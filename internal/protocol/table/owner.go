@@ -33,7 +33,7 @@ func ReadReply(value []byte) (owner uint32, body []byte) {
 }
 
 // ChargeReply says which budget a reply counts against, and whose share of that, unless the owner is zero.
-// An owner may be given only once compat.Second is in use. Other entries stay as they are.
+// Other entries stay as they are.
 func (e *Entry) ChargeReply(p room.Purpose, owner uint32) {
 	if !e.Form().isReply() {
 		return

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -22,7 +21,7 @@ type leader struct {
 }
 
 func newLeader(t *testing.T) *leader {
-	return &leader{t, kv.Basis{Keys: new(table.Table), Erasures: new(table.Erasures), Next: 1, Now: table.Times{Wall: 1000e6, Elapsed: 20e6}, Formats: compat.Release.Newest}}
+	return &leader{t, kv.Basis{Keys: new(table.Table), Erasures: new(table.Erasures), Next: 1, Now: table.Times{Wall: 1000e6, Elapsed: 20e6}}}
 }
 
 // run returns the reply to a line, with spaces for line breaks and no lengths.

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
@@ -46,7 +45,7 @@ func TestAnyRequestOfItsSlotVoidsAnAnnouncement(t *testing.T) {
 // startBesideOldLeader gives the key a to a node of the first cluster version.
 func startBesideOldLeader(t *testing.T) *fixture {
 	f := start(t, Config{})
-	f.node.Meta().Node(other).Versions = compat.FirstStanding
+	f.node.Meta().Node(other).Versions.Newest = 1
 	f.node.giveAway(3)
 	return f
 }

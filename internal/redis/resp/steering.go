@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/slot"
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -139,7 +138,7 @@ var ErrOldLeader = wire.Errorf(wire.TryAgain, "the slot's leader runs an earlier
 // takesAnnouncements reports whether the release of a slot's leader does.
 func takesAnnouncements(routes *meta.Routes, at int) bool {
 	leader := routes.State.Node(routeOf(routes, at).Node)
-	return leader == nil || leader.Versions.Newest != compat.First
+	return leader == nil || leader.Versions.Newest != 1
 }
 
 func ledElsewhere(node Backend, routes *meta.Routes, at int) bool {

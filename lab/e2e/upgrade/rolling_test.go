@@ -104,11 +104,7 @@ func (m mixed) comesToSay(command, phrase string) {
 	}))
 }
 
-func (m mixed) finalize() { m.finalizeAt(tomorrow) }
-
-func (m mixed) finalizeAt(v compat.Version) {
-	m.comesToSay("upgrade finalize", fmt.Sprintf("at version %d. ", v))
-}
+func (m mixed) finalize() { m.comesToSay("upgrade finalize", fmt.Sprintf("at version %d. ", tomorrow)) }
 
 // roll follows docs/operations.md.
 func (m mixed) roll(to build, nodes ...*devcluster.Node) {
@@ -184,22 +180,20 @@ func (m mixed) sell() (stop func()) {
 	}
 }
 
-func TestARollingUpgradeFailsNoRequest(t *testing.T) { rollUnderLoad(t, old, next, today) }
-
-// rollUnderLoad goes to the next release, back, and forward again for good. The old release runs at the given version.
-func rollUnderLoad(t *testing.T, old, next build, from compat.Version) {
+// It goes to the next release, back, and forward again for good.
+func TestARollingUpgradeFailsNoRequest(t *testing.T) {
 	next(t) // No compiler must run beside the cluster.
 	// The long lease keeps a busy machine from looking like a frozen one.
-	m := start(t, devcluster.Config{Binary: old(t), Lease: 2 * time.Second}, old, old, old)
+	m := start(t, devcluster.Config{Lease: 2 * time.Second}, old, old, old)
 	nodes, stop := m.Nodes(), m.sell()
 	defer stop()
 	m.roll(next, nodes...)
-	m.reaches(admin.Rolled, from)
+	m.reaches(admin.Rolled, today)
 	m.roll(old, nodes...)
-	m.reaches(admin.Finalized, from)
+	m.reaches(admin.Finalized, today)
 	m.roll(next, nodes...)
-	m.finalizeAt(from + 1)
-	m.reaches(admin.Finalized, from+1)
+	m.finalize()
+	m.reaches(admin.Finalized, tomorrow)
 	m.roll(next, nodes[0]) // It reads both formats back from its disk.
 	stop()
 	m.understoodEveryMessage()

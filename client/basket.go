@@ -39,7 +39,7 @@ func (c *Client) Once(ctx context.Context, r Request, args ...string) (any, erro
 	return c.Do(ctx, append(r.start("ONCE"), args...)...)
 }
 
-// Basket is guards and writes that apply all together or not at all. Their keys may be in up to 64 slots. The guards
+// Basket is checks and writes that apply all together or not at all. Their keys may be in up to 64 slots. The checks
 // see the state before it, and the writes run in order. Each method adds one clause. The zero Basket is empty.
 type Basket struct{ words []string }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Customer is all that is known of one customer. Every write for her is guarded by the version of this one key.
+// Customer is all that is known of one customer. Every write for her checks the version of this one key.
 // It is never deleted, so a version that was read long ago cannot become right again.
 type Customer struct {
 	Order  *Order // the open order, if there is one

@@ -14,7 +14,7 @@ type flaw string
 
 const (
 	flawless     flaw = ""
-	skipsAGuard  flaw = "skips a guard"
+	skipsACheck  flaw = "skips a check"
 	skipsAWrite  flaw = "skips a write"
 	readsThePast flaw = "reads the past"
 	keepsRefused flaw = "keeps a write of a refused request"
@@ -155,7 +155,7 @@ func (t *toy) allows(a Access) bool {
 		held, sold := t.sums()
 		return held+sold+quantity(a.Value) <= toyCapacity && !t.slips(refusesATake) || t.flaw == oversells
 	}
-	return t.slips(skipsAGuard) || map[Condition]bool{
+	return t.slips(skipsACheck) || map[Condition]bool{
 		Always: true, Absent: e.version == 0, Present: e.version != 0, ValueIs: e.version != 0 && e.value == a.IfValue, VersionIs: e.version == a.IfVersion,
 	}[a.If]
 }
@@ -223,7 +223,7 @@ func TestGeneratedHistoriesOfASoundStorePass(t *testing.T) {
 
 func TestEveryFlawIsFoundWithoutASearch(t *testing.T) {
 	for f, promise := range map[flaw]string{
-		skipsAGuard: Serializable, skipsAWrite: Serializable, readsThePast: Serializable, keepsRefused: Serializable,
+		skipsACheck: Serializable, skipsAWrite: Serializable, readsThePast: Serializable, keepsRefused: Serializable,
 		runsAgain: Serializable, oversells: NoOversale, leaks: SumsAddUp, refusesATake: TrulyTooFew,
 	} {
 		for seed := range uint64(5) {

@@ -101,7 +101,7 @@ func TestBasketsAndPools(t *testing.T) {
 		"a hold that ends while it is confirmed": {Serializable, []*Op{
 			op(0, 1, Done, hold("a", "x", 5)), op(4, 20, Done, swap("a", "x", "sold")), op(8, 9, Done, saw("a", "")), op(30, 31, Done, saw("a", "sold")),
 		}},
-		"a refusal that blames a sound guard": {Serializable, []*Op{opening(),
+		"a refusal that blames a sound check": {Serializable, []*Op{opening(),
 			op(2, 3, Refused, swap("a", "0", "x").blamed(), swap("b", "1", "x")), op(4, 5, Done, saw("a", "0")),
 		}},
 		"a glimpse of a refused basket": {NeverApplied, []*Op{opening(),

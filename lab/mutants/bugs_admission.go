@@ -47,7 +47,7 @@ var admissionBugs = []mutant{
 			{"protocol/admission", "takesOfKey, releasesInSlot, scriptsInSlot}", "takesOfKey, scriptsInSlot}"}}},
 	{"fence-keeps-an-ended-pool", "a read of a pool's key passes the release of its last claim",
 		[]edit{{"protocol/admission", "takesOfKey, releasesInSlot, scriptsInSlot}", "takesOfKey, scriptsInSlot}"}}},
-	{"order-without-guards", "a request across slots takes no turn where it only reads",
+	{"order-without-checks", "a request across slots takes no turn where it only reads",
 		[]edit{{"protocol/admission", "slots[i] = int(u.slot)", "if slots[i] = int(u.slot); !u.writes() { slots[i] = slots[0] }"}}},
 	{"order-lost-in-a-resend", "a named write is sent again although a later one may have applied",
 		[]edit{{"protocol/admission", "if last := over - 1; last >= 0 && run[last].Fate == Unknown && run[last].Doubt.Keep > 0 {", "for last := over - 1; last >= 0 && run[last].Fate == Unknown && run[last].Doubt.Keep > 0; last-- {"}}},

@@ -30,7 +30,7 @@ var basketBugs = []mutant{
 		[]edit{{"protocol/kv", "return p.taking + p.freeing", "return p.freeing"}}},
 	{"command-read-through-a-mark", "a key that a committed request has yet to change is read as it was",
 		[]edit{{"protocol/kv", "if e = m.Base; m.IsWritten() {", "if e = m.Base; false {"}}},
-	{"command-guarded-key-ends", "a guarded hold is not waited for when its time is up",
+	{"command-checked-key-ends", "a checked hold is not waited for when its time is up",
 		[]edit{{"protocol/kv", "} else if e.Expiry != 0 && tx.ended(e) {", "} else if false {"}}},
 	{"command-release-without-abort", "the home has a part released, and lets its attempt commit later",
 		[]edit{{"protocol/participant", "m.answer = Release; fate == marks.Open", "m.answer = Release; fate > marks.Aborted"}}},

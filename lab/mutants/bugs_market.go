@@ -16,7 +16,7 @@ var marketBugs = []mutant{
 	{"pool-sums-pass-marks", "POOL.GET leaves out the claims that are being confirmed",
 		[]edit{{"protocol/kv", "ps.block(key, anyMark) } return Sums{", "}; return Sums{"}}},
 
-	{"basket-guards-unmarked", "a key that is only guarded gets no mark",
+	{"basket-checks-unmarked", "a key that is only checked gets no mark",
 		[]edit{{"protocol/participant", "vote.Lasts = marks.PartsOf", "for i := range clauses { if !clauses[i].Verb.Writes() { keys[i] = p.Name() } }; vote.Lasts = marks.PartsOf"},
 			{"protocol/marks", "ps.Refuse(errOtherPart)", ""}}},
 	{"basket-commit-unheard", "the home has the marks of a committed request released",

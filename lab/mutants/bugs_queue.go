@@ -26,7 +26,7 @@ var queueBugs = []mutant{
 		[]edit{{"protocol/kv", "Standstill{d.gate,", "Standstill{nil,"}}},
 	{"marks-pay-for-old-values", "a large delete across slots uses up the budget for its own marks",
 		[]edit{{"protocol/table", "e.IsMark() && len(e.Value) > ShortValueBytes", "false"}}},
-	{"command-guards-spoil-a-read", "two looks at an absent key never agree while others guard it",
+	{"command-checks-spoil-a-read", "two looks at an absent key never agree while others check it",
 		[]edit{{"protocol/kv", "!change.IsAbsentMark() ||", "true ||"}}},
 	{"command-unranked-all-queue", "every coordinator of the last release gets a place, which it may never use",
 		[]edit{{"protocol/kv", "case p.began == 0 ||", "case true ||"}}},

@@ -16,13 +16,13 @@ func (m *market) crush() {
 	w, c, sent := m.w, m.newCaller(), 0
 	writers := []string{"MSET {a}! x {z}!# x", "MSET {b}! x {z}!# x", "MSET {c}! x {z}!# x"}
 	takers := slices.Repeat([]string{"CAS.DO {z}!# KEEP 1 TAKE {a}! {a}!# 1 OF 9999"}, 3)
-	guards := slices.Repeat([]string{"CAS.DO {z}!# KEEP 1 IFVER {a}! 0"}, 3)
+	checks := slices.Repeat([]string{"CAS.DO {z}!# KEEP 1 IFVER {a}! 0"}, 3)
 	type scene struct {
 		victim string
 		rivals []string
 	}
 	s := pick(w.rand, scene{"MSET {a}! y {b}! y {c}! y", writers}, scene{"MGET {a}! {b}! {c}! {d}!", writers}, scene{"GET {a}!", writers[:1]},
-		scene{"POOL.GET {a}!", takers}, scene{"CAS.DO {z}!# KEEP 1 IFEQ {a}! 9999 TAKE {a}! {a}!# 1", takers}, scene{"SET {a}! y", guards})
+		scene{"POOL.GET {a}!", takers}, scene{"CAS.DO {z}!# KEEP 1 IFEQ {a}! 9999 TAKE {a}! {a}!# 1", takers}, scene{"SET {a}! y", checks})
 	name, rivals := m.Unique("crush"), slices.Repeat(s.rivals, 2)
 	send := func(line string, done func(any, error)) {
 		sent++

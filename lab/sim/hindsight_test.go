@@ -26,7 +26,7 @@ func TestNoChainOfNewPoolsOrEndingTimersHoldsAWatcherBack(t *testing.T) {
 		"confirms":         {"CAS.DO r#{b} TAKE {b}pool# {b}claim# 1 OF 6 PX 600000", "PERSIST {b}claim#"},
 		"releases":         {"CAS.DO r#{b} TAKE {b}pool# {b}claim# 1 OF 6", "DEL {b}claim#"},
 		"short holds":      {"SET {b}other# x PX 30", "SET {b}seat# x PX 10"},
-		"guards":           {"CAS.SET {b}seat# 0 x {b}other# 0 x PX 30", "IFEQ {b}seat# x"},
+		"checks":           {"CAS.SET {b}seat# 0 x {b}other# 0 x PX 30", "IFEQ {b}seat# x"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onPatientStage(t, func(s *story) {
@@ -167,8 +167,8 @@ func TestAWatcherGetsEachTakeWithThePoolsVersionThatReadsGive(t *testing.T) {
 			finish[settlesFirst](stepsInAll)
 			finish[1-settlesFirst](stepsInAll)
 			s.require(w.history() == "[p p2][p p0 p2][p p0 p1 p2]", "the watcher has had %s", w.history())
-			guard := s.exchange(fmt.Sprintf("CAS.DO r{b} IFVER {b}p %d DEL x{b}", version)).reply
-			s.require(strings.HasPrefix(guard, "*2\r\n:1"), "a guard on the watcher's version gives %q", guard)
+			answer := s.exchange(fmt.Sprintf("CAS.DO r{b} IFVER {b}p %d DEL x{b}", version)).reply
+			s.require(strings.HasPrefix(answer, "*2\r\n:1"), "a check on the watcher's version gives %q", answer)
 		})
 	}
 }

@@ -239,7 +239,7 @@ func (w *world) unmarked() bool {
 
 // stampede sends overlapping baskets at fresh seats, all at once. One coordinator among them dies. Those that
 // are refused must each name a seat that somebody has, so there is a winner. In some stampedes each basket takes
-// one seat and only guards its others, which invites write skew. It returns how long it took until all were answered.
+// one seat and only checks its others, which invites write skew. It returns how long it took until all were answered.
 func (m *market) stampede() time.Duration {
 	w, round, skews := m.w, m.Unique("rush"), m.w.chance(0.5)
 	var baskets []workload.Command

@@ -98,7 +98,7 @@ func TestAStuckMarkStopsOnlyTheScansAndFrozenCopiesThatDependOnIt(t *testing.T) 
 	})
 }
 
-func TestAScanWaitsForAPoolThatIsBothGuardedAndBeingMade(t *testing.T) {
+func TestAScanWaitsForAPoolThatIsBothCheckedAndBeingMade(t *testing.T) {
 	t.Parallel()
 	line := func(*story) string { return "CAS.DO a IFVER {b}pool 0 TAKE {b}pool {b}claim 1 OF 5" }
 	withStuckRequest(t, line, func(s *story, read func(opFunc) bool) {

@@ -100,10 +100,10 @@ func TestAReadOfManyBusySlotsDoesNotWaitForThemOneByOne(t *testing.T) {
 
 var takers = slices.Repeat([]string{"CAS.DO r# TAKE {p} {p}# 1"}, 24)
 
-func TestABasketThatGuardsABusyPoolDoesNotStarve(t *testing.T) {
+func TestABasketThatChecksABusyPoolDoesNotStarve(t *testing.T) {
 	t.Parallel()
-	guards := slices.Repeat([]string{"CAS.DO r# IFEQ {p} 1000000 TAKE {p} {p}# 1"}, 2)
-	repeatOften(t, 15*ms, slices.Concat(takers, guards, []string{"POOL.GET {p}", "POOL.SET {p} 1000000"}))
+	checks := slices.Repeat([]string{"CAS.DO r# IFEQ {p} 1000000 TAKE {p} {p}# 1"}, 2)
+	repeatOften(t, 15*ms, slices.Concat(takers, checks, []string{"POOL.GET {p}", "POOL.SET {p} 1000000"}))
 }
 
 func TestNoReadOfABusyPoolStarvesAmongOthers(t *testing.T) {

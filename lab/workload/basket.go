@@ -15,14 +15,14 @@ func Once(request string, c Command) Command {
 	return c
 }
 
-// Basket is CAS.DO, with the guard and the write of each access. It adds the pools to the keys.
+// Basket is CAS.DO, with the check and the write of each access. It adds the pools to the keys.
 func Basket(request string, keys ...history.Access) Command {
 	c := Command{args: []string{"CAS.DO", request}, request: request, keys: withPools(keys)}
 	// These have the index of an access for each clause, and for each that writes.
 	var clauses, writes []int
 	for i, a := range keys {
-		if guard := guardClause(a); guard != nil {
-			c.args, clauses = append(c.args, guard...), append(clauses, i)
+		if check := checkClause(a); check != nil {
+			c.args, clauses = append(c.args, check...), append(clauses, i)
 		}
 		if a.Then != history.Nothing {
 			c.args, clauses, writes = append(c.args, writeClause(a)...), append(clauses, i), append(writes, i)
@@ -55,8 +55,8 @@ func withPools(keys []history.Access) []history.Access {
 	return all
 }
 
-// guardClause returns nil for a condition that is part of the write.
-func guardClause(a history.Access) []string {
+// checkClause returns nil for a condition that is part of the write.
+func checkClause(a history.Access) []string {
 	switch a.If {
 	case history.VersionIs:
 		return []string{"IFVER", a.Key, strconv.FormatUint(a.IfVersion, 10)}

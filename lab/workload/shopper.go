@@ -294,7 +294,7 @@ func (s *Shopper) read(keys []string) (found []history.Access) {
 	return found
 }
 
-// unchanged returns a guard that a key is as a read found it.
+// unchanged returns a check that a key is as a read found it.
 func unchanged(found history.Access) history.Access {
 	if found.Saw.Present && found.Saw.Version == 0 {
 		return history.Access{Key: found.Key, If: history.ValueIs, IfValue: found.Saw.Value}

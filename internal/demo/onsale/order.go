@@ -83,7 +83,7 @@ func (v *venue) appendClaimClause(words []string, op *Op, o *order) []string {
 
 func milliseconds(d time.Duration) string { return strconv.FormatInt(d.Milliseconds(), 10) }
 
-// describeBasket gives each seat a guard and a write, and puts the claim's clause last.
+// describeBasket gives each seat a check and a write, and puts the claim's clause last.
 func (w *worker) describeBasket(op *Op, o *order) {
 	v := w.sale.venue
 	op.Value = v.appendValue(op.Value, o.id, op.Kind == Confirm)

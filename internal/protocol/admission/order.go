@@ -12,7 +12,7 @@ type Turn[Holder any] struct {
 // IsAwaited reports whether another turn is behind it. It counts as a call of its Order.
 func (t *Turn[Holder]) IsAwaited() bool { return t.behind != nil }
 
-// Order has the turns of one connection, whatever their verbs: reads, guards and takes do not commute when somebody
+// Order has the turns of one connection, whatever their verbs: reads, checks and takes do not commute when somebody
 // else writes in between. It goes by slots, since a script or a pool depends on keys that no command names.
 // Its calls must not overlap.
 //

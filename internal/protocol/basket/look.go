@@ -52,7 +52,7 @@ func (c *Coordinator) lookAgain() {
 	}
 	switch {
 	case c.looks >= patientLooks && !c.cannotMark && slices.ContainsFunc(c.parts, func(p part) bool { return !p.hasPosition }):
-		// A leader of release 0.3 has no queue, so the keys get guards.
+		// A leader of release 0.3 has no queue, so the keys get checks.
 		c.leavePlaces()
 		c.open()
 	case busy || c.looks > patientLooks && c.looks%patientLooks == 0:

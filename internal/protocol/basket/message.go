@@ -14,7 +14,7 @@ import (
 const (
 	// OpenCommand, with the request's key and a Decision that has no Result yet, replies with a Ruling. It only reads.
 	OpenCommand = "tutti.open"
-	// CheckCommand is like PrepareCommand, but only reads, to find out whether a guard fails.
+	// CheckCommand is like PrepareCommand, but only reads, to find out whether a check fails.
 	CheckCommand = "tutti.check"
 	// PrepareCommand, with a key, a Part and clauses, replies with a Vote.
 	PrepareCommand = "tutti.prepare"

@@ -68,7 +68,7 @@ func (v Verb) Writes() bool { return v >= Set && v <= Take }
 // Finds reports whether the clause tells what its key held.
 func (v Verb) Finds() bool { return v == Delete || v >= Read }
 
-// Clause is one guard or write.
+// Clause is one check or write.
 type Clause struct {
 	Verb Verb
 	// Key is the claim in a Take.

@@ -41,7 +41,7 @@ func (tx *Txn) show(e table.Entry, withVersion bool) (table.Entry, bool) {
 		if e = m.Base; m.IsWritten() {
 			tx.block(e.Key, writing)
 		} else if e.Expiry != 0 && tx.ended(e) {
-			tx.block(e.Key, marking) // Its guards may yet commit, and until then it must not be seen to end.
+			tx.block(e.Key, marking) // Its checks may yet commit, and until then it must not be seen to end.
 		}
 	}
 	if e.IsPool() {

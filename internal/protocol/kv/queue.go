@@ -14,7 +14,7 @@ import (
 )
 
 // A Queue is the one order in which requests wait for an ensemble's marked keys. They ask again and again, so without it
-// a key would go to whoever happened to ask first, and guards and takes, which share keys, might never all be gone.
+// a key would go to whoever happened to ask first, and checks and takes, which share keys, might never all be gone.
 //
 // A request that waits has a place, with a rank, at every key that it needs. Nobody behind it may do there what it
 // shuns, and whoever comes later is ranked behind it. So it waits only for marks that exist, and for those ahead. A
@@ -40,14 +40,14 @@ type use uint8
 
 const (
 	writing   use = 1 << iota // marking it for a change
-	guarding                  // marking it to stay as it is
+	checking                  // marking it to stay as it is
 	taking                    // marking a new claim, of which the key is the pool
 	claiming                  // marking one of that pool's claims, as a confirm or a release does
 	depleting                 // taking what another is waiting for
 	changing                  // changing it, with a mark or without
 	uses      = iota
 
-	marking = writing | guarding
+	marking = writing | checking
 	inPool  = taking | claiming
 	anyMark = marking | inPool
 )
@@ -60,9 +60,9 @@ type need struct {
 	amount, left int64
 }
 
-// needFor returns that of a mark. Only guards can share a key, and only claims a pool.
+// needFor returns that of a mark. Only checks can share a key, and only claims a pool.
 func needFor(key []byte, does use) need {
-	n := need{key: key, does: does, shuns: anyMark &^ (does & guarding)}
+	n := need{key: key, does: does, shuns: anyMark &^ (does & checking)}
 	if does&inPool != 0 {
 		n.shuns = marking
 	}

@@ -36,7 +36,7 @@ func (ps Pools) CountMarks(marks []table.Mark) {
 		}
 	}
 	for i := range marks {
-		if m := &marks[i]; m.Guards <= 1 && (m.Base.Kind == table.Pooled || m.Intent.Kind == table.Pooled) {
+		if m := &marks[i]; m.Checks <= 1 && (m.Base.Kind == table.Pooled || m.Intent.Kind == table.Pooled) {
 			ps.Recount(m.Base, m.Entry(ps.basis.Next))
 		}
 	}

@@ -198,7 +198,7 @@ func (tx *Txn) advance() {
 // between them, even if it is absent in both. For an absent key it may also differ needlessly.
 func (tx *Txn) Stamp(key []byte) table.Seq { return tx.stamp(key, nil) }
 
-// stamp is Stamp. The key's line, unless nil, leaves out guards, and the deletes of other keys.
+// stamp is Stamp. The key's line, unless nil, leaves out checks, and the deletes of other keys.
 func (tx *Txn) stamp(key []byte, l *line) table.Seq {
 	if e, ok := tx.Get(key); e.Kind == table.Pooled {
 		return Pools{tx}.stamp(e)

@@ -122,5 +122,5 @@ func appendNeeds(needs []need, key []byte, writes bool, takesFrom, claimOf []byt
 	if writes {
 		return append(needs, needFor(key, writing))
 	}
-	return append(needs, needFor(key, guarding))
+	return append(needs, needFor(key, checking))
 }

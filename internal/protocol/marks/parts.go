@@ -31,7 +31,7 @@ var (
 const timeToCommit = 100_000
 
 // Mark turns the changes since a savepoint into a part. Each of the keys that has been changed gets the change as its
-// intent, and each other one gets a guard. The note is for whoever must find out the request's fate. Mark sorts the keys.
+// intent, and each other one gets a check. The note is for whoever must find out the request's fate. Mark sorts the keys.
 // Given the request's age, it returns for how long that may take effect, or zero if no timer limits it. Both are in microseconds.
 func (ps Parts) Mark(since kv.Savepoint, id, note []byte, keys [][]byte, age int64) (lasts int64) {
 	marks := ps.plan(make([]table.Mark, 0, table.UsualKeys), since, id, keys)
@@ -104,7 +104,7 @@ func (ps Parts) join(m *table.Mark, key []byte) {
 	m.Base, _ = ps.Load(key)
 	if m.Base.Key = key; m.Base.IsMark() {
 		others := table.ReadMark(m.Base)
-		if m.Base, m.Guards, m.DecidedBy = others.Base, others.Guards, others.DecidedBy; others.IsWritten() || m.IsWritten() {
+		if m.Base, m.Checks, m.DecidedBy = others.Base, others.Checks, others.DecidedBy; others.IsWritten() || m.IsWritten() {
 			ps.WaitToMark(key, m.IsWritten())
 		}
 	}
@@ -113,7 +113,7 @@ func (ps Parts) join(m *table.Mark, key []byte) {
 		ps.WaitForClaims(m.Base)
 	}
 	if !m.IsWritten() {
-		m.Guards++
+		m.Checks++
 	}
 	holdDate(m, ps.Basis())
 }
@@ -170,7 +170,7 @@ func (ps Parts) Settle(id []byte, committed bool) {
 	for _, old := range marked {
 		m := table.ReadMark(old)
 		e, applies := m.Base, committed && m.IsWritten()
-		if m.Guards--; m.Guards > 0 {
+		if m.Checks--; m.Checks > 0 {
 			ps.Change(m.Entry(ps.Basis().Next))
 			continue
 		}

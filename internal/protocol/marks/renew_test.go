@@ -22,7 +22,7 @@ func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
 	run(func(tx *kv.Txn) {
 		tx.Set([]byte("ended"), value, tx.After(1000))
 		tx.Set([]byte("held"), value, tx.After(1e9))
-		tx.Set([]byte("guarded"), value, 0)
+		tx.Set([]byte("checked"), value, 0)
 		kv.Pools{Txn: tx}.SetCapacity(pool, 10)
 		kv.Pools{Txn: tx}.Take(pool, []byte("claim"), 3, kv.NoCapacity, tx.After(1e9))
 		DecisionsOf(tx).Commit([]byte("attempt"), nil)
@@ -30,7 +30,7 @@ func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
 	run(func(tx *kv.Txn) {
 		since := tx.Save()
 		tx.Set([]byte("undecided"), value, 0)
-		PartsOf(tx).Mark(since, part, nil, [][]byte{[]byte("guarded"), []byte("undecided")}, 0)
+		PartsOf(tx).Mark(since, part, nil, [][]byte{[]byte("checked"), []byte("undecided")}, 0)
 	})
 	b.Now.Elapsed += 1e6
 	b.Keys.Apply(b.Advance())
@@ -43,7 +43,7 @@ func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
 	}
 	run(func(tx *kv.Txn) { PartsOf(tx).Settle(part, true) })
 	run(func(tx *kv.Txn) {
-		for _, key := range []string{"held", "guarded", "undecided", "pool", "claim"} {
+		for _, key := range []string{"held", "checked", "undecided", "pool", "claim"} {
 			if e, _ := tx.Get([]byte(key)); e.Version != table.FirstSeq(7) {
 				t.Errorf("%s has version %d", key, e.Version)
 			}

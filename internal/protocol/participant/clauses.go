@@ -83,7 +83,7 @@ func run(tx *kv.Txn, clauses []basket.Clause) (result basket.Result) {
 	return result
 }
 
-// holds reports false for a guard that fails.
+// holds reports false for a check that fails.
 func holds(tx *kv.Txn, c *basket.Clause) bool {
 	switch c.Verb {
 	case basket.IfVersion:

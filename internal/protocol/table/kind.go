@@ -10,7 +10,7 @@ const (
 	Saved
 	// Pooled is a pool, a claim, or a part of a pool's sums.
 	Pooled
-	// Marked is a key that an undecided request guards or will change, together with what the key holds meanwhile.
+	// Marked is a key that an undecided request checks or will change, together with what the key holds meanwhile.
 	Marked
 
 	kindMask = 3

@@ -26,12 +26,12 @@ func (e *Entry) IsDoubtfulCommit(generation uint32) bool {
 }
 
 // A Mark stands in for a key that undecided requests depend on. It has no timer, so the key does not end meanwhile.
-// It has either guards or a writer.
+// It has either checks or a writer.
 type Mark struct {
 	// Base is what the key held, with its version and its timer, or else a delete.
 	Base Entry
-	// Guards counts the parts that need the key to stay as it is.
-	Guards int
+	// Checks counts the parts that need the key to stay as it is.
+	Checks int
 	// Writer is the id of the part that will replace base with intent.
 	Writer []byte
 	Intent Entry
@@ -49,7 +49,7 @@ type MarkNotes struct {
 // ReadMark decodes an entry that IsMark.
 func ReadMark(e Entry) (m Mark) {
 	r := e.Fields()
-	m.Base, m.Guards, m.Writer, m.Intent = ReadEntry(&r), int(r.Uint()), r.Bytes(), ReadEntry(&r)
+	m.Base, m.Checks, m.Writer, m.Intent = ReadEntry(&r), int(r.Uint()), r.Bytes(), ReadEntry(&r)
 	m.Base.Key, m.Intent.Key = e.Key, e.Key
 	if e.Form() == notedMarkForm || e.Form() == notedAbsentMarkForm {
 		m.MarkNotes = MarkNotes{elapsed.Time(r.Int()), r.Bool()}
@@ -65,7 +65,7 @@ func (m Mark) Entry(version Seq) Entry {
 	}
 	m.Base.Key, m.Intent.Key = nil, nil
 	value := append(make([]byte, 0, 48+len(m.Base.Value)+len(m.Writer)+len(m.Intent.Value)), byte(f))
-	value = m.Intent.Append(codec.AppendBytes(codec.AppendUint(m.Base.Append(value), m.Guards), m.Writer))
+	value = m.Intent.Append(codec.AppendBytes(codec.AppendUint(m.Base.Append(value), m.Checks), m.Writer))
 	if m.MarkNotes != (MarkNotes{}) {
 		value[0] = byte(noted)
 		value = codec.AppendBool(codec.AppendInt(value, m.DecidedBy), m.Retakes)

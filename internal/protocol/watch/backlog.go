@@ -52,7 +52,7 @@ type heldWrite struct {
 	// deferred has the keys that got their version here, but are sent with the write deferredTo.
 	deferred   []string
 	deferredTo table.Seq
-	// ended has the marked keys that end here. Several requests may guard each.
+	// ended has the marked keys that end here. Several requests may check each.
 	ended map[string]bool
 	pools map[string]*poolNews
 	// asSent is hanging.asSent for the pools of this write and the earlier ones. Only snapshots need it.

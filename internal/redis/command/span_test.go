@@ -162,17 +162,17 @@ func TestARequestDoesNotTakeEffectAfterOneOfItsKeysIsDue(t *testing.T) {
 	}
 }
 
-func TestABackupLeavesOutAnAbsentKeyThatIsGuarded(t *testing.T) {
+func TestABackupLeavesOutAnAbsentKeyThatIsChecked(t *testing.T) {
 	l := newLeader(t)
 	l.upTo(basket.DecideCommand, l.begin("CAS.DO s IFVER closed 0 SET seat held", 1))
 	snapshot := l.Basis.Snapshot()
-	guarded, _ := l.Keys.Get([]byte("closed"))
-	if _, live := snapshot.Portable(guarded); live || guarded.Kind != table.Marked {
-		t.Errorf("%+v is in the backup, or is no mark", guarded)
+	checked, _ := l.Keys.Get([]byte("closed"))
+	if _, live := snapshot.Portable(checked); live || checked.Kind != table.Marked {
+		t.Errorf("%+v is in the backup, or is no mark", checked)
 	}
 }
 
-func TestUndecidedTakesAndGuardsDoNotExcludeEachOther(t *testing.T) {
+func TestUndecidedTakesAndChecksDoNotExcludeEachOther(t *testing.T) {
 	l := newLeader(t)
 	for i := range 3 {
 		s := l.upTo(basket.DecideCommand, l.begin(fmt.Sprintf("CAS.DO r%d IFVER closed 0 TAKE {p} {p}%[1]d 1 OF 5", i), i))
@@ -189,7 +189,7 @@ func TestUndecidedTakesAndGuardsDoNotExcludeEachOther(t *testing.T) {
 	l.expect("POOL.GET {p} => :5 :0 :2")
 }
 
-func TestAKeyTakesNoNewGuardsWhileAWriteWaits(t *testing.T) {
+func TestAKeyTakesNoNewChecksWhileAWriteWaits(t *testing.T) {
 	l := newLeader(t)
 	l.Queue = new(kv.Queue)
 	first := l.upTo(basket.DecideCommand, l.begin("CAS.DO r IFVER closed 0 SET a 1", 1))
@@ -396,16 +396,16 @@ func TestThePartsInOneEnsembleAreAppliedTogether(t *testing.T) {
 	l.expect("MGET a b => 1 1")
 }
 
-func TestAGuardOnABusyPoolDoesNotGiveWayToItself(t *testing.T) {
+func TestACheckOnABusyPoolDoesNotGiveWayToItself(t *testing.T) {
 	l := newLeader(t)
 	l.Queue = new(kv.Queue)
 	l.say("POOL.SET {p} 9")
 	take := l.upTo(basket.DecideCommand, l.begin("CAS.DO r TAKE {p} {p}1 1", 1))
-	guard := l.upTo(basket.PrepareCommand, l.begin("CAS.DO s IFEQ {p} 9", 2))
-	step := guard.takeStep(0)
-	guard.hear(step, l.serve(step))
+	check := l.upTo(basket.PrepareCommand, l.begin("CAS.DO s IFEQ {p} 9", 2))
+	step := check.takeStep(0)
+	check.hear(step, l.serve(step))
 	l.upTo("", take)
-	if got := l.upTo("", guard).outcome(); got != "[1]" {
+	if got := l.upTo("", check).outcome(); got != "[1]" {
 		t.Error(got)
 	}
 }
@@ -501,7 +501,7 @@ func TestAWriteWithoutANumberGoesBeforeAReadThatCameLater(t *testing.T) {
 	l.expect("INCR a => :1\nINCR a => blocked")
 }
 
-func TestGuardsLeaveTheStampOfAnAbsentKeyAloneWhileAReadWaits(t *testing.T) {
+func TestChecksLeaveTheStampOfAnAbsentKeyAloneWhileAReadWaits(t *testing.T) {
 	l := newLeader(t)
 	l.Queue = new(kv.Queue)
 	look := func() (stamp table.Seq) {

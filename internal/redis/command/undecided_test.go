@@ -35,7 +35,7 @@ func TestAPoolDoesNotEndSoonerThanAnUndecidedTakeHasCountedOn(t *testing.T) {
 	l.expect("POOL.GET {p} => _")
 }
 
-func TestAGuardOnAPoolNoticesEveryTakeThatCommits(t *testing.T) {
+func TestACheckOnAPoolNoticesEveryTakeThatCommits(t *testing.T) {
 	l := newLeader(t)
 	l.say("POOL.SET {p} 9")
 	for i, c := range []struct {

@@ -56,7 +56,7 @@ type fan struct {
 
 func (f *fan) won() bool { return len(f.reply) == 1+len(f.seats) && f.reply[0] == int64(1) }
 
-// blamed returns the seat whose guard a refusal names, or "" if the reply is no such thing.
+// blamed returns the seat whose check a refusal names, or "" if the reply is no such thing.
 func (f *fan) blamed() string {
 	for i, seat := range f.seats {
 		if len(f.reply) == 2 && f.reply[0] == int64(0) && f.reply[1] == int64(2*i+1) {

@@ -37,7 +37,7 @@ func (s *fakeStore) Do(_ context.Context, args ...string) (any, error) {
 func (s *fakeStore) hold(words []string) []any {
 	const wordsPerSeat = 8
 	for at := 0; at < len(words); at += wordsPerSeat {
-		if s.seats[words[at+1]] != nil && s.flaw != "ignores guards" || s.flaw == "refuses all" {
+		if s.seats[words[at+1]] != nil && s.flaw != "ignores checks" || s.flaw == "refuses all" {
 			return []any{int64(0), int64(2*at/wordsPerSeat + 1)}
 		}
 	}
@@ -54,7 +54,7 @@ func (s *fakeStore) hold(words []string) []any {
 
 func TestAStampedePassesOnlyASoundStore(t *testing.T) {
 	for flaw, want := range map[string]string{
-		"": "", "deadlocks": "no answer", "ignores guards": "both", "refuses all": "no seat that anybody won", "writes another name": "is held by nobody",
+		"": "", "deadlocks": "no answer", "ignores checks": "both", "refuses all": "no seat that anybody won", "writes another name": "is held by nobody",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r, err := Run(t.Context(), &fakeStore{flaw: flaw, seats: map[string]any{}, saved: map[string]any{}}, Config{Fans: 20, Seats: 5, Basket: 3, Rounds: 2})

@@ -245,7 +245,7 @@ func (c *Coordinator) sendHome(s Step, d *Decision) {
 
 func (c *Coordinator) sendPart(s Step) {
 	p := &c.parts[s.part]
-	key, about := c.request.Clauses[p.clauses[0]].Key, Part{Attempt: c.decision.Attempt, PartID: p.PartID, Insists: c.cannotMark, Age: c.now + s.After}
+	key, about := c.request.Clauses[p.clauses[0]].Key, Part{Attempt: c.decision.Attempt, PartID: p.PartID, Insists: c.cannotMark, Age: c.now + s.After, Terms: c.request.Terms}
 	if s.command == PrepareCommand {
 		about.Insists = !c.OnlyReads()
 	}

@@ -84,6 +84,8 @@ type Part struct {
 	// Age is how long ago its request began. Turn stands in for Stay if the coordinator or the leader is of release 0.3. It is for how
 	// long the request wants to be next at a key which it finds busy, or at the keys which it releases.
 	Age, Turn time.Duration
+	// Terms is the request's, in a step that has clauses.
+	Terms Terms
 }
 
 const longestTurn = 300 * time.Millisecond
@@ -93,15 +95,20 @@ func (p Part) Name() []byte {
 	return codec.AppendUint(append(make([]byte, 0, 24), p.ID[:]...), p.Number)
 }
 
-// Append encodes p.
-func (p Part) Append(b []byte) []byte {
+// AppendNote encodes p as it is stored, which is without its Terms. ReadPart gets the rest from that too.
+func (p Part) AppendNote(b []byte) []byte {
 	b = appendNumbers(codec.AppendBool(codec.AppendUint(p.PartID.append(p.Attempt.append(b)), p.Room), p.Insists), p.With)
 	return codec.AppendInt(codec.AppendInt(b, p.Age), p.Turn)
 }
 
+// Append encodes p.
+func (p Part) Append(b []byte) []byte {
+	return codec.AppendBool(codec.AppendBool(p.AppendNote(b), p.Terms.Conditional), p.Terms.Guards)
+}
+
 // ReadPart decodes what Part.Append wrote.
 func ReadPart(r *codec.Reader) Part {
-	p := Part{readAttempt(r), readPlace(r), r.UintUpTo(math.MaxInt), r.Bool(), readNumbers(r), time.Duration(r.Int()), time.Duration(r.Int())}
+	p := Part{readAttempt(r), readPlace(r), r.UintUpTo(math.MaxInt), r.Bool(), readNumbers(r), time.Duration(r.Int()), time.Duration(r.Int()), Terms{r.Bool(), r.Bool()}}
 	r.Require(len(p.With) <= MaxSlots && p.Turn <= longestTurn)
 	return p
 }

@@ -92,9 +92,18 @@ type Name struct {
 	Keep time.Duration
 }
 
+// Terms is what all of a request's clauses have to do with guarded keys. It is zero for a command on several keys.
+type Terms struct {
+	// Conditional lets them change guarded keys. It is set if one of them names the version or the value of a key that another writes.
+	Conditional bool
+	// Guards makes the keys that they write guarded.
+	Guards bool
+}
+
 // Request is a CAS.DO, or a command on several keys. It refers to its arguments.
 type Request struct {
 	Name
+	Terms
 	Clauses []Clause
 	// Room bounds the bytes of the values that its clauses Read.
 	Room int
@@ -161,6 +170,7 @@ func Parse(args [][]byte) (*Request, error) {
 	if r.Clauses, err = parseClauses(nil, words, Take, MaxClauses); err != nil {
 		return nil, err
 	}
+	r.Terms = Terms{Conditional: checksWhatItWrites(r.Clauses), Guards: true}
 	var room [4][]byte
 	pools := room[:0]
 	for i := range r.Clauses {
@@ -181,6 +191,28 @@ func Parse(args [][]byte) (*Request, error) {
 		}
 	}
 	return r, nil
+}
+
+// needsPresence reports whether the clause is a check that no absent key passes.
+func (c *Clause) needsPresence() bool {
+	return c.Verb == IfEqual || c.Verb == IfVersion && c.Number != 0
+}
+
+func checksWhatItWrites(clauses []Clause) bool {
+	var room [usualClauses][]byte
+	checked := room[:0]
+	for i := range clauses {
+		if clauses[i].needsPresence() {
+			checked = append(checked, clauses[i].Key)
+		}
+	}
+	slices.SortFunc(checked, bytes.Compare)
+	for i := range clauses {
+		if _, found := slices.BinarySearchFunc(checked, clauses[i].Key, bytes.Compare); found && clauses[i].Verb.Writes() {
+			return true
+		}
+	}
+	return false
 }
 
 // WithClauses reads those that a Coordinator has sent, and calls use unless they are malformed. They last only for that call.
@@ -311,9 +343,7 @@ func (r *Request) Spans() bool {
 // Closes reports whether the request only confirms or releases, as far as its words show.
 func (r *Request) Closes() bool {
 	opens := func(c Clause) bool { return c.Verb == Take || c.Microseconds != 0 || c.KeepsTimer }
-	closes := func(c Clause) bool {
-		return c.Verb == Delete || c.Verb == Persist || c.Verb == IfEqual || c.Verb == IfVersion && c.Number != 0
-	}
+	closes := func(c Clause) bool { return c.Verb == Delete || c.Verb == Persist || c.needsPresence() }
 	return slices.ContainsFunc(r.Clauses, closes) && !slices.ContainsFunc(r.Clauses, opens)
 }
 

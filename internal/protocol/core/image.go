@@ -178,7 +178,8 @@ func (p *peerImage) loadEntry(tag byte, e table.Entry, r *codec.Reader) {
 	}
 	original := table.Entry{}
 	if tag == originalTag {
-		original = table.Entry{Value: bytes.Clone(e.Value), Version: e.Version, Expiry: e.Expiry, Kind: e.Kind}
+		original = e
+		original.Key, original.Value = nil, bytes.Clone(e.Value)
 	}
 	if p.originals == nil {
 		p.originals = map[string]table.Entry{}

@@ -23,10 +23,8 @@ type Draft struct {
 	gate <-chan struct{}
 	// reads holds what was fetched, in order. An absent key has only its name.
 	reads []table.Entry
-	// blind has the keys that were written without being read, in the belief that they were Plain or absent.
-	// If noRecords is set, the table had no other entries at the start, and those keys were not looked at.
-	blind     [][]byte
-	noRecords bool
+	// blind has the keys that were written without being read, in the belief that they were not protected.
+	blind [][]byte
 	// holdsUntil is when the first claim is due that the draft has counted.
 	holdsUntil elapsed.Time
 	// led is false if some peek found no leader here.
@@ -61,7 +59,6 @@ func (d *draftStart) Run(tx *Txn) {
 	if s := tx.basis.Standstill; s != nil && d.gate != nil {
 		*s = Standstill{d.gate, tx.basis.Now.Elapsed + longestStandstill}
 	}
-	d.noRecords = !tx.mayMeetRecords()
 	d.deletesAt = tx.basis.Deletes.begin()
 	d.led, tx.errand = true, peeks
 }
@@ -79,14 +76,13 @@ func (d *Draft) fetch(key []byte) (table.Entry, bool) {
 	return table.Entry{}, false
 }
 
-// fetchRecord is Txn.record. A key that is only written may change meanwhile, as long as it becomes no record.
-func (d *Draft) fetchRecord(key []byte) (table.Entry, bool) {
-	if reads := len(d.reads); !d.noRecords {
-		if e, _ := d.fetch(key); e.Kind != table.Plain {
-			return e, true
-		}
-		d.reads = d.reads[:reads]
+// fetchProtected is Txn.protected. A key that is only written may change meanwhile, as long as it does not become protected.
+func (d *Draft) fetchProtected(key []byte) (table.Entry, bool) {
+	reads := len(d.reads)
+	if e, _ := d.fetch(key); isProtected(&e) {
+		return e, true
 	}
+	d.reads = d.reads[:reads]
 	d.blind = append(d.blind, key)
 	return table.Entry{}, false
 }
@@ -170,7 +166,7 @@ func (d *Draft) holdsIn(tx *Txn) bool {
 		return false
 	}
 	for _, key := range d.blind {
-		if _, isRecord := tx.record(key); isRecord {
+		if _, found := tx.protected(key); found {
 			return false
 		}
 	}

@@ -83,7 +83,7 @@ func (ps Pools) Take(poolKey, key []byte, amount, capacity int64, timer table.Ti
 		return 0, false
 	}
 	ps.basis.Queue.noteTake(ps.Txn, poolKey, amount, p.left()-amount)
-	if _, found := ps.record(key); found {
+	if _, found := ps.protected(key); found {
 		ps.block(key, marking)
 	}
 	value := append(make([]byte, 0, 24+len(poolKey)), byte(table.ClaimForm))

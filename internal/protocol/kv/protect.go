@@ -7,8 +7,8 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-// This file is the one place that keeps commands from damaging the entries that are not Plain. Get, Set and Delete
-// come here whenever they meet one, so a command needs to know nothing of them.
+// This file is the one place that keeps commands from damaging the entries that are guarded, or are not Plain.
+// Get, Set and Delete come here, so a command needs to know nothing of them.
 
 var (
 	errReplyKey  = errors.New("the key holds a request's saved reply, which nothing can change or delete before it ends")
@@ -55,33 +55,35 @@ func (tx *Txn) show(e table.Entry, withVersion bool) (table.Entry, bool) {
 	return e.Shown()
 }
 
-// record returns the entry that a write of a key would replace, unless that is Plain or absent.
-func (tx *Txn) record(key []byte) (table.Entry, bool) {
+// isProtected is false for an absent key, and for one that any write may replace unseen.
+func isProtected(e *table.Entry) bool { return e.Kind != table.Plain || e.Guarded }
+
+// protected returns the entry that a write of a key would replace, if that isProtected.
+func (tx *Txn) protected(key []byte) (table.Entry, bool) {
 	if i := tx.find(key); i >= 0 {
-		return tx.changes[i], tx.changes[i].Kind != table.Plain
+		return tx.changes[i], isProtected(&tx.changes[i])
 	}
 	if tx.draft != nil {
-		return tx.draft.fetchRecord(key)
+		return tx.draft.fetchProtected(key)
 	}
-	if tx.basis.Keys.HasRecords() {
-		if e, _ := tx.basis.get(key, table.HashAmong(tx.Hints, key)); e.Kind != table.Plain {
-			return tx.load(key)
-		}
+	if e, _ := tx.basis.get(key, table.HashAmong(tx.Hints, key)); isProtected(&e) {
+		return tx.load(key)
 	}
 	return table.Entry{}, false
 }
 
-// mayMeetRecords is false for nearly every transaction, whose writes then look nothing up.
-func (tx *Txn) mayMeetRecords() bool {
-	return tx.madeRecords || tx.draft != nil || tx.basis.Queue != nil || tx.basis.Keys.HasRecords()
-}
-
 // write is Set and Delete.
-func (tx *Txn) write(e table.Entry) {
-	old, found := tx.record(e.Key)
+func (w Writer) write(e table.Entry) {
+	tx := w.tx
+	old, found := tx.protected(e.Key)
 	switch {
 	case !tx.mayChange(e.Key):
 	case !found:
+		tx.change(e)
+	case old.Guarded && w.terms < Conditional:
+		tx.refuse(errGuardedKey)
+	case old.Guarded:
+		e.Guarded = !e.Deletes()
 		tx.change(e)
 	case old.IsMark():
 		tx.block(e.Key, marking)
@@ -99,6 +101,8 @@ func (tx *Txn) write(e table.Entry) {
 		}
 	case old.Form() != table.ClaimForm:
 		tx.refuse(errReplyKey)
+	case w.terms < Retiming && errGuardedClaim == nil:
+		tx.refuse(errGuardedClaim)
 	case e.Deletes():
 		Pools{tx}.replace(old, e)
 	case !bytes.Equal(e.Value, table.ReadClaim(old).Text):

@@ -225,36 +225,17 @@ func (tx *Txn) stamp(key []byte, l *line) table.Seq {
 	return absent | erased
 }
 
-// Set writes a key. The slices must stay unchanged until the request finishes.
-func (tx *Txn) Set(key, value []byte, expiry table.Timer) {
-	if e := (table.Entry{Key: key, Value: value, Version: tx.basis.Next, Expiry: expiry}); tx.mayMeetRecords() {
-		tx.write(e)
-	} else {
-		tx.change(e)
-	}
-}
+// Set is Writer.Set on Blind terms.
+func (tx *Txn) Set(key, value []byte, expiry table.Timer) { tx.On(Blind).Set(key, value, expiry) }
 
-// Replace is Set with the timer of old, which is what Get returned for the key.
-func (tx *Txn) Replace(key, value []byte, old table.Entry) {
-	if old.Kind != table.Plain && !bytes.Equal(key, old.Key) {
-		tx.refusal = errUnmovable
-	}
-	tx.Set(key, value, old.Expiry)
-}
+// Replace is Writer.Replace on Blind terms.
+func (tx *Txn) Replace(key, value []byte, old table.Entry) { tx.On(Blind).Replace(key, value, old) }
+
+// Delete is Writer.Delete on Blind terms.
+func (tx *Txn) Delete(key []byte) bool { return tx.On(Blind).Delete(key) }
 
 // Epoch returns the number of the epoch in which the op is running.
 func (tx *Txn) Epoch() uint64 { return tx.basis.Epoch }
-
-// Delete removes a key, and reports whether it was there.
-func (tx *Txn) Delete(key []byte) bool {
-	e, ok := tx.Get(key)
-	if ok && (e.Kind != table.Plain || tx.mayMeetRecords()) {
-		tx.write(table.Entry{Key: key})
-	} else if ok {
-		tx.change(table.Entry{Key: key})
-	}
-	return ok
-}
 
 // MaxWorkBytes bounds the bytes of values that one transaction copies or searches.
 const MaxWorkBytes = 16 << 20

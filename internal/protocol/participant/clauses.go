@@ -17,7 +17,7 @@ func Do(tx *kv.Txn, r *basket.Request) basket.Result {
 	if saved, found := savedResult(tx, r.Key, &d); found {
 		return saved.Result
 	}
-	d.Result = run(tx, r.Clauses)
+	d.Result = run(tx, r.Terms, r.Clauses)
 	d.Result.Found = nil
 	saveResult(tx, r.Key, &d)
 	return d.Result
@@ -56,7 +56,7 @@ func saveResult(tx *kv.Txn, request []byte, d *basket.Decision) {
 }
 
 // run applies all the clauses or, if any fails, none. It then names the first that does.
-func run(tx *kv.Txn, clauses []basket.Clause) (result basket.Result) {
+func run(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) (result basket.Result) {
 	passed := 0
 	for deletes := false; passed < len(clauses); passed++ {
 		c := &clauses[passed]
@@ -67,8 +67,10 @@ func run(tx *kv.Txn, clauses []basket.Clause) (result basket.Result) {
 		deletes = deletes || c.Verb == basket.Delete
 	}
 	before, unmet := tx.Save(), tx.TakeRefusal()
+	// A failed check is the answer even if a write of the same guarded key comes before it.
+	conditional := terms.Conditional || passed < len(clauses)
 	for i := range clauses {
-		ok, err := i < passed && apply(tx, &clauses[i], &result), tx.TakeRefusal()
+		ok, err := i < passed && apply(tx, &clauses[i], conditional, &result), tx.TakeRefusal()
 		if i == passed {
 			err = unmet
 		}
@@ -77,7 +79,13 @@ func run(tx *kv.Txn, clauses []basket.Clause) (result basket.Result) {
 			if result = (basket.Result{Failed: i + 1}); err != nil {
 				result.Error = err.Error()
 			}
-			break
+			return result
+		}
+	}
+	// This comes last, so that a request may write one key twice.
+	for i := range clauses {
+		if terms.Guards && clauses[i].Verb.Writes() && false {
+			tx.Guard(clauses[i].Key)
 		}
 	}
 	return result
@@ -96,8 +104,14 @@ func holds(tx *kv.Txn, c *basket.Clause) bool {
 	return true
 }
 
-func apply(tx *kv.Txn, c *basket.Clause, result *basket.Result) (ok bool) {
+func apply(tx *kv.Txn, c *basket.Clause, conditional bool, result *basket.Result) (ok bool) {
 	var old table.Entry
+	w := tx.On(kv.Blind)
+	if conditional {
+		w = tx.On(kv.Conditional)
+	} else if c.Verb == basket.Persist {
+		w = tx.On(kv.Retiming)
+	}
 	switch c.Verb {
 	case basket.IfVersion, basket.IfEqual:
 		return true
@@ -105,17 +119,17 @@ func apply(tx *kv.Txn, c *basket.Clause, result *basket.Result) (ok bool) {
 		result.Found = append(result.Found, find(tx, c))
 		return true
 	case basket.Delete:
-		result.Found = append(result.Found, basket.Found{Present: tx.Delete(c.Key)})
+		result.Found = append(result.Found, basket.Found{Present: w.Delete(c.Key)})
 		result.Versions = append(result.Versions, 0)
 		return true
 	case basket.Set:
 		if old.Expiry, ok = Timer(tx, c), true; c.KeepsTimer {
 			old, _ = tx.Get(c.Key)
 		}
-		tx.Set(c.Key, c.Value, old.Expiry)
+		w.Set(c.Key, c.Value, old.Expiry)
 	case basket.Expire, basket.Persist:
 		if old, ok = tx.Get(c.Key); ok {
-			tx.Set(c.Key, old.Value, Timer(tx, c))
+			w.Set(c.Key, old.Value, Timer(tx, c))
 		}
 	case basket.Take:
 		if _, exists := tx.Get(c.Key); !exists {

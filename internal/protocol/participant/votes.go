@@ -37,7 +37,7 @@ func Check(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 		b.Leave()
 		return basket.Vote{}
 	}
-	result := rehearse(tx, clauses)
+	result := rehearse(tx, p.Terms, clauses)
 	if result.Applied() && b.errand != basket.NoErrand {
 		marks.PartsOf(tx).TryMark(before, p.Name(), keysOf(nil, clauses))
 	}
@@ -56,13 +56,13 @@ func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 	if p.Number == basket.Reservation {
 		try = reserve
 	}
-	vote := fitted(basket.Vote{Result: try(tx, clauses)}, p.Room)
+	vote := fitted(basket.Vote{Result: try(tx, p.Terms, clauses)}, p.Room)
 	passes := vote.Applied() && !vote.Busy && !tx.Blocked()
 	isBehind := passes && b.position().Ahead > 0
 	if passes && !isBehind {
 		var note [64]byte
 		stored, keys := basket.Part{Attempt: p.Attempt, PartID: p.PartID}, keysOf(make([][]byte, 0, 16), clauses)
-		vote.Lasts = marks.PartsOf(tx).Mark(before, p.Name(), stored.Append(note[:0]), keys, p.Age.Microseconds())
+		vote.Lasts = marks.PartsOf(tx).Mark(before, p.Name(), stored.AppendNote(note[:0]), keys, p.Age.Microseconds())
 		if !tx.Blocked() && (marks.PartsOf(tx)).WritesWatched(keys) {
 			vote.AskForPlace(b.SyncTime())
 		}
@@ -134,12 +134,12 @@ func (b *ballot) wait(v basket.Vote) basket.Vote {
 }
 
 // rehearse is run for a caller that will roll the changes back.
-func rehearse(tx *kv.Txn, clauses []basket.Clause) basket.Result {
+func rehearse(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) basket.Result {
 	if len(clauses) == 1 {
 		kv.Pools{Txn: tx}.SkipSums()
 	}
 	before := tx.Save()
-	result := run(tx, clauses)
+	result := run(tx, terms, clauses)
 	if at := deleteOfOwnClaim(clauses); at > 0 && (result.Applied() || result.Failed > at) {
 		tx.RollBack(before)
 		return basket.Result{Failed: at, Error: errOwnClaim}
@@ -165,7 +165,7 @@ func deleteOfOwnClaim(clauses []basket.Clause) int {
 }
 
 // reserve is rehearse for a reservation, which is one DEL of a key that must be absent.
-func reserve(tx *kv.Txn, clauses []basket.Clause) basket.Result {
+func reserve(tx *kv.Txn, _ basket.Terms, clauses []basket.Clause) basket.Result {
 	if _, present := tx.Get(clauses[0].Key); present || len(clauses) > 1 || clauses[0].Verb != basket.Delete {
 		return basket.Result{Failed: 1}
 	}

@@ -51,21 +51,21 @@ func (h Hasher) Digest(e Entry) Digest { return h.digest(&e, h.Hash(e.Key)) }
 const shortValueBytes = 192
 
 func (h *Hasher) digest(e *Entry, keyHash uint64) Digest {
-	return h.digestOf(keyHash, e.versionAndKind(), e.Expiry, e.Value)
+	return h.digestOf(keyHash, e.versionAndFlags(), e.Expiry, e.Value)
 }
 
 func (r record) digest(h *Hasher, keyHash uint64) Digest {
 	head := r.head()
-	return h.digestOf(keyHash, head.kind().above(r.version()), r.timer(), r[head.valueAt():head.end()])
+	return h.digestOf(keyHash, withFlags(r.version(), head.kind(), head.guarded()), r.timer(), r[head.valueAt():head.end()])
 }
 
-// digestOf hashes the key's hash, the version and kind, the expiry, and then the value if it is short, or else
+// digestOf hashes the key's hash, the version with its flags, the expiry, and then the value if it is short, or else
 // a hash of the value. One byte says which, so that no two entries give the same input.
-func (h *Hasher) digestOf(keyHash, versionAndKind uint64, expiry Timer, value []byte) Digest {
+func (h *Hasher) digestOf(keyHash, versionAndFlags uint64, expiry Timer, value []byte) Digest {
 	const shortValue, longValue = 0, 1
 	var room [3*8 + 1 + shortValueBytes]byte
 	b := binary.LittleEndian.AppendUint64(room[:0], keyHash)
-	b = binary.LittleEndian.AppendUint64(b, versionAndKind)
+	b = binary.LittleEndian.AppendUint64(b, versionAndFlags)
 	b = binary.LittleEndian.AppendUint64(b, uint64(expiry))
 	if len(value) <= shortValueBytes {
 		b = append(append(b, shortValue), value...)

@@ -30,6 +30,9 @@ type Entry struct {
 	Version    Seq
 	Expiry     Timer
 	Kind       Kind
+	// Guarded is set if only a conditional request may change the key. Only a Plain entry that is present has it: a claim
+	// is guarded by its form, and a mark's base and intent each have their own.
+	Guarded bool
 	// hash is that of Key, or zero if it has yet to be worked out. Only a change on its way to a table has one,
 	// so that all the steps of a write share it. Its Key must then stay as it is.
 	hash uint64
@@ -38,7 +41,7 @@ type Entry struct {
 // Append encodes e.
 func (e Entry) Append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendBytes(b, e.Key), e.Value)
-	return codec.AppendInt(codec.AppendUint(b, e.versionAndKind()), e.Expiry)
+	return codec.AppendInt(codec.AppendUint(b, e.versionAndFlags()), e.Expiry)
 }
 
 // ReadEntry decodes what Entry.Append wrote. The result aliases the input.
@@ -50,13 +53,13 @@ func ReadEntry(r *codec.Reader) (e Entry) {
 // Read is ReadEntry in place.
 func (e *Entry) Read(r *codec.Reader) {
 	e.Key, e.Value = r.Bytes(), r.Bytes()
-	e.setVersionAndKind(r.Uint())
+	e.setVersionAndFlags(r.Uint())
 	e.Expiry, e.hash = Timer(r.Int()), 0
 }
 
 // Equal reports whether two entries are the same in every field.
 func (e Entry) Equal(o Entry) bool {
-	return e.Version == o.Version && e.Expiry == o.Expiry && e.Kind == o.Kind && bytes.Equal(e.Key, o.Key) && bytes.Equal(e.Value, o.Value)
+	return e.Version == o.Version && e.Expiry == o.Expiry && e.Kind == o.Kind && e.Guarded == o.Guarded && bytes.Equal(e.Key, o.Key) && bytes.Equal(e.Value, o.Value)
 }
 
 // Deletes reports whether e, as one change of a write, removes its key: version zero means

@@ -16,13 +16,19 @@ const (
 	kindMask = 3
 )
 
-// kindShift puts a kind above every version, so a plain entry is encoded and digested as it was before there were kinds.
-const kindShift = 54
+// The guard and the kind lie above every version, so an entry that has neither is encoded and digested as in every release.
+const guardedBit, kindShift = 1 << 53, 54
 
-func (k Kind) above(version Seq) uint64 { return uint64(version) | uint64(k)<<kindShift }
+func withFlags(version Seq, kind Kind, guarded bool) uint64 {
+	n := uint64(version) | uint64(kind)<<kindShift
+	if guarded {
+		n |= guardedBit
+	}
+	return n
+}
 
-func (e *Entry) versionAndKind() uint64 { return e.Kind.above(e.Version) }
+func (e *Entry) versionAndFlags() uint64 { return withFlags(e.Version, e.Kind, e.Guarded) }
 
-func (e *Entry) setVersionAndKind(n uint64) {
-	e.Version, e.Kind = Seq(n&^(kindMask<<kindShift)), Kind(n>>kindShift&kindMask)
+func (e *Entry) setVersionAndFlags(n uint64) {
+	e.Version, e.Kind, e.Guarded = Seq(n&^(kindMask<<kindShift|guardedBit)), Kind(n>>kindShift&kindMask), n&guardedBit != 0
 }

@@ -26,3 +26,28 @@ func TestAKindIsStoredEncodedAndDigested(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuardIsStoredEncodedAndDigested(t *testing.T) {
+	for _, size := range []int{1, 2 * largeBytes} {
+		var leader, follower, repaired Table
+		e := Entry{Key: keyOf(1), Value: make([]byte, size), Version: 1<<53 - 1}
+		unguarded := leader.Hasher().Digest(e)
+		e.Guarded = true
+		var w Write
+		w.Make(&leader, []Entry{e})
+		follower.ApplyWrite(&w)
+		r := codec.NewReader(e.Append(nil))
+		repaired.Apply(ReadEntry(&r))
+		for _, keys := range []*Table{&leader, &follower, &repaired} {
+			if got, _ := keys.Get(e.Key); !same(got, e) {
+				t.Errorf("it came back at version %d, and guarded: %t", got.Version, got.Guarded)
+			}
+			if digest := keys.Digest(); digest == unguarded || digest != keys.Hasher().Digest(e) {
+				t.Error("the digest leaves the guard out")
+			}
+			if _, done := findCommitted(keys, e.Key); !done {
+				t.Error("a guard keeps a read off the short path")
+			}
+		}
+	}
+}

@@ -170,7 +170,7 @@ func (p *page) roomForHot(replaced slot) int {
 
 func (p *page) storeLarge(e *Entry, digest Digest) (place int) {
 	key, value := slices.Clip(bytes.Clone(e.Key)), slices.Clip(bytes.Clone(e.Value))
-	large := largeEntry{Entry{Key: key, Value: value, Version: e.Version, Expiry: e.Expiry, Kind: e.Kind}, digest}
+	large := largeEntry{Entry{Key: key, Value: value, Version: e.Version, Expiry: e.Expiry, Kind: e.Kind, Guarded: e.Guarded}, digest}
 	if p.firstFree == 0 {
 		p.large = append(p.large, large)
 		return len(p.large) - 1

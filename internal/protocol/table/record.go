@@ -9,7 +9,7 @@ import (
 // A record is an entry as a page holds it, and may be followed by any other bytes. A write has the same
 // bytes on the wire and on disk, so its followers only copy them. A record has, in order:
 //
-//	4 bytes    the lengths of the key and of the value, how many bytes the version and the timer take, and the kind
+//	4 bytes    the lengths of the key and of the value, how many bytes the version and the timer take, the guard and the kind
 //	0 to 16    the version and the timer
 //	the rest   the key and the value, and padding if they are shorter than a word together
 //
@@ -22,6 +22,9 @@ const (
 	widthBits, widthMask   = 4, 1<<4 - 1
 	kindAt                 = 2 * (lengthBits + widthBits)
 	numbersAt              = 4
+	// A version takes at most seven bytes, which leaves the top bit of its width for the guard.
+	versionWidthMask = widthMask >> 1
+	guardedFlag      = (versionWidthMask + 1) << (2 * lengthBits)
 	// Each number is written and read as a whole word, which runs over into what follows it in the record.
 	wordBytes = 8
 
@@ -44,6 +47,9 @@ func (e *Entry) AppendRecord(b []byte) []byte {
 	}
 	widths := widthOf(version) | widthOf(timer)<<widthBits
 	h := head(len(e.Key)|valueLength<<lengthBits|widths<<(2*lengthBits)) | head(e.Kind)<<kindAt
+	if e.Guarded {
+		h |= guardedFlag
+	}
 
 	b = slices.Grow(b, RecordOverhead+len(e.Key)+len(e.Value))
 	r := b[len(b):cap(b)]
@@ -69,12 +75,13 @@ func (h head) keyLength() int { return int(h & lengthMask) }
 
 func (h head) valueLength() int { return int(h >> lengthBits & lengthMask) }
 
-func (h head) versionWidth() int { return int(h >> (2 * lengthBits) & widthMask) }
+func (h head) versionWidth() int { return int(h >> (2 * lengthBits) & versionWidthMask) }
 
 func (h head) timerWidth() int { return int(h >> (2*lengthBits + widthBits) & widthMask) }
 
 func (h head) kind() Kind { return Kind(h >> kindAt) }
 
+func (h head) guarded() bool { return h&guardedFlag != 0 }
 func (h head) isLarge() bool { return h.valueLength() == longValue }
 
 func (h head) keyAt() int { return numbersAt + h.versionWidth() + h.timerWidth() }
@@ -115,7 +122,7 @@ func (r record) read(e *Entry) {
 	}
 	e.Value = r[valueAt:end:end]
 	e.Version, e.Expiry = r.version(), unfold(r.number(numbersAt+h.versionWidth(), h.timerWidth()))
-	e.Kind, e.hash = h.kind(), 0
+	e.Kind, e.Guarded, e.hash = h.kind(), h.guarded(), 0
 }
 
 func (r record) largeSize() int {
@@ -129,7 +136,7 @@ func (r record) checkedSize() (size int) {
 		return 0
 	}
 	switch h := r.head(); {
-	case max(h.versionWidth(), h.timerWidth()) > wordBytes:
+	case h.timerWidth() > wordBytes:
 	case h.keyLength()+h.valueLength() <= largeBytes:
 		size = h.size()
 	case !h.isLarge() || len(r) < h.valueAt()+longLengthBytes:

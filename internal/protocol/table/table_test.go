@@ -29,7 +29,7 @@ func newModel() *model { return &model{Table: NewTable(testHasher), want: map[st
 func keyOf(n int) []byte { return bytes.TrimPrefix(fmt.Append(nil, n), []byte("0")) }
 
 func same(a, b Entry) bool {
-	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.Version == b.Version && a.Expiry == b.Expiry && a.Kind == b.Kind
+	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.Version == b.Version && a.Expiry == b.Expiry && a.Kind == b.Kind && a.Guarded == b.Guarded
 }
 
 func (m *model) set(n, size int, expiry Timer) {

@@ -22,7 +22,8 @@ func TestARecordKeepsAnyEntryWithinItsOwnBytes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		e := Entry{Key: bytes.Repeat([]byte("k"), rapid.IntRange(0, MaxKeyBytes).Draw(t, "key")),
 			Value:   bytes.Repeat([]byte("v"), rapid.IntRange(0, 3*largeBytes).Draw(t, "value")),
-			Version: Seq(rapid.Uint64().Draw(t, "version")), Expiry: Timer(rapid.Int64().Draw(t, "timer")), Kind: Kind(rapid.IntRange(0, kindMask).Draw(t, "kind"))}
+			Version: Seq(rapid.Uint64Max(1<<56-1).Draw(t, "version")), Expiry: Timer(rapid.Int64().Draw(t, "timer")), Kind: Kind(rapid.IntRange(0, kindMask).Draw(t, "kind")),
+			Guarded: rapid.Bool().Draw(t, "guarded")}
 		r := slices.Clip(e.AppendRecord(nil))
 		if w, err := readWrite(r); err != nil || !slices.EqualFunc(w.Changes(), []Entry{e}, same) {
 			t.Fatalf("%d bytes say %+v, with error %v", len(r), w.Changes(), err)

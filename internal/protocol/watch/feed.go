@@ -157,7 +157,7 @@ func (f *Feed) Write(seq table.Seq, changes []table.Entry, keys *table.Table, ho
 // dated returns an entry as a frame has it, with a time of day for its timer. Now must have one, if only a guess.
 func dated(e table.Entry, now table.Times) table.Entry {
 	e.Expiry = table.Timer(e.Expiry.EndsAt(now))
-	e.Kind = table.Plain
+	e.Kind, e.Guarded = table.Plain, false
 	return e
 }
 
@@ -174,10 +174,10 @@ func dateAll(events []marks.PartEvent, now table.Times) {
 }
 
 // asSeen returns a change as clients see it, or false if they could not tell that it was made. They cannot see
-// the horizon, a mark that comes or is released, a pool's sums, or a sweep of a key that has ended already.
+// the horizon, a mark that comes or is released, a guard that comes, a pool's sums, or a sweep of a key that has ended already.
 func asSeen(change table.Entry, keys *table.Table, horizon *table.Horizon) (table.Entry, bool) {
 	shown, present := change.Shown()
-	if present && change.Kind == table.Plain && keys.Records().Marked == 0 {
+	if present && change.Kind == table.Plain && !change.Guarded && keys.Records().Marked == 0 {
 		return shown, true
 	}
 	if !present {

@@ -95,15 +95,19 @@ func Run(ctx context.Context, cfg Config) error {
 			s.paint(bold, "tutti demo --keep"), s.paint(bold, "tutti dev"))
 		return nil
 	}
-	host, port, _ := strings.Cut(first.Addr, ":")
-	s.say("The cluster stays up until you press Ctrl-C.\n  %s/\n  redis-cli -c -h %s -p %s\n", first.URL, host, port)
+	gateway, err := s.cluster.AddGateway(ctx)
+	if err != nil {
+		return err
+	}
+	host, port, _ := strings.Cut(gateway.Addr, ":")
+	s.say("The cluster stays up until you press Ctrl-C.\n  %s/\n  redis-cli -h %s -p %s\n  tutti status --addr %s\n", first.URL, host, port, s.cluster.AddressOf(first))
 	<-ctx.Done()
 	return nil
 }
 
 func (s *show) sell(ctx context.Context) (*onsale.Report, error) {
 	sale := onsale.Defaults()
-	sale.Connect = onsale.Tutti(client.Options{Addrs: s.cluster.Addrs()})
+	sale.Connect = onsale.Tutti(client.Options{Addrs: s.cluster.Address()})
 	sale.Seats, sale.Reads, sale.Writes, sale.Hold = seats, reads, writes, 3*time.Second
 	sale.Duration, sale.Tick = 2*s.Calm+s.Freeze, 2*time.Millisecond
 

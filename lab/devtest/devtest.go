@@ -190,3 +190,11 @@ func Start(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
 	Must(t, c.WaitHealthy(Context(t)))
 	return c
 }
+
+// Gateway starts a gateway in front of the cluster, and returns it when it listens. It ends with the cluster.
+func Gateway(t testing.TB, c *devcluster.Cluster) *devcluster.Node {
+	t.Helper()
+	g, err := c.AddGateway(Context(t))
+	Must(t, err)
+	return g
+}

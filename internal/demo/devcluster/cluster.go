@@ -25,6 +25,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/memory"
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -70,6 +71,7 @@ type Cluster struct {
 	http    *http.Client
 
 	mu       sync.Mutex
+	name     meta.Name
 	nodes    []*Node
 	gateways []*Node
 	ports    portPool
@@ -171,7 +173,7 @@ func (c *Cluster) Init(ctx context.Context) error {
 	if nodes := len(c.Addrs()); peers == 0 && nodes < defaultNodes {
 		peers = nodes
 	}
-	args := []string{"init", "--addr", strings.Join(c.Addrs(), ",")}
+	args := []string{"init", "--addr", hosts(c.Live())}
 	if c.cfg.Backup != "" {
 		args = append([]string{"restore", c.cfg.Backup}, args[1:]...)
 		if peers != 0 && peers < quorum.MinToExcuse {
@@ -294,7 +296,7 @@ func (c *Cluster) Node(name string) *Node {
 	return nil
 }
 
-// Addrs returns the client addresses of the live nodes.
+// Addrs returns the client addresses of the live nodes. A client needs the name too, which Address adds.
 func (c *Cluster) Addrs() []string {
 	var addrs []string
 	for _, n := range c.Live() {
@@ -316,20 +318,25 @@ func (c *Cluster) Exec(ctx context.Context, args ...string) (string, error) {
 	if err == nil {
 		err = cmd.Wait()
 	}
+	c.noteName(args[0], stdout.String())
 	if err != nil {
 		err = fmt.Errorf("tutti %s: %w\n%s%s", args[0], err, &stdout, &stderr)
 	}
 	return stdout.String(), err
 }
 
-// Admin runs an operator's command, such as "drain", "n3", with --addr set to live nodes.
+// Admin runs an operator's command, such as "drain", "n3", with --addr set to the name and some live nodes.
 func (c *Cluster) Admin(ctx context.Context, args ...string) (string, error) {
 	const enough = 8
-	addrs := c.Addrs()
-	if len(addrs) == 0 {
+	live := c.Live()
+	if len(live) == 0 {
 		return "", errors.New("no node is running")
 	}
-	addr := strings.Join(addrs[:min(len(addrs), enough)], ",")
+	live = live[:min(len(live), enough)]
+	addr := c.AddressOf(live...)
+	if args[0] == "init" || args[0] == "restore" {
+		addr = hosts(live)
+	}
 	return c.Exec(ctx, append(slices.Clone(args), "--addr", addr)...)
 }
 

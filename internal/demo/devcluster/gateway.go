@@ -9,10 +9,10 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 )
 
-// AddGateway starts a gateway process in front of the nodes that there are now. It is a Node for the
+// AddGateway starts a gateway process for the name and the nodes that there are now. It is a Node for the
 // sake of signals, restarts and logs, but is not among Nodes and has no disk.
 func (c *Cluster) AddGateway(ctx context.Context) (*Node, error) {
-	seeds := c.Addrs()
+	seeds := c.Address()
 	c.mu.Lock()
 	port, err := c.ports.take()
 	if err != nil {

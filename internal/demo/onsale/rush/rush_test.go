@@ -58,7 +58,7 @@ func TestCheckFindsABetterSeatThatWasPassedOver(t *testing.T) {
 func TestRushThroughFreezes(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 3, Ensembles: 4})
 	ctx := devtest.Context(t)
-	c, err := client.Dial(ctx, client.Options{Addrs: cluster.Addrs()})
+	c, err := client.Dial(ctx, client.Options{Addrs: cluster.Address()})
 	devtest.Must(t, err)
 	defer c.Close()
 	ended := make(chan error)
@@ -83,7 +83,7 @@ func TestRushThroughFreezes(t *testing.T) {
 
 func TestTheAuditFindsAWrongTimer(t *testing.T) {
 	cluster, ctx := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}), devtest.Context(t)
-	tutti, err := client.Dial(ctx, client.Options{Addrs: cluster.Addrs()})
+	tutti, err := client.Dial(ctx, client.Options{Addrs: cluster.Address()})
 	devtest.Must(t, err)
 	defer tutti.Close()
 	r := &rush{client: tutti, block: seating.Block{Name: "{b}", Rows: 1, RowSeats: 1}, began: time.Now()}

@@ -43,7 +43,7 @@ func newStage(t *testing.T) *stage {
 		Attach:    func(n *devcluster.Node, cmd *exec.Cmd) error { return s.switchOf(n).Attach(cmd) },
 	})
 	var err error
-	s.load, err = workload.Start(devtest.Context(t), workload.Config{Addrs: s.Addrs, Ensembles: ensembles})
+	s.load, err = workload.Start(devtest.Context(t), workload.Config{Name: s.Name(), Addrs: s.Addrs, Ensembles: ensembles})
 	devtest.Must(t, err)
 	t.Cleanup(s.load.Close)
 	t.Cleanup(s.load.Stop)

@@ -67,8 +67,8 @@ func resize(b *blow) error {
 	mover, growing := b.mover, b.leaver == nil
 	b.meanwhile(func(ctx context.Context) error {
 		return devcluster.Until(ctx, 100*time.Millisecond, func() error {
-			others := slices.DeleteFunc(b.cluster.Addrs(), func(addr string) bool { return addr == mover.Addr })
-			_, err := b.cluster.Exec(ctx, append(args, "--addr", strings.Join(others, ","))...)
+			others := slices.DeleteFunc(b.cluster.Live(), func(n *node) bool { return n == mover })
+			_, err := b.cluster.Exec(ctx, append(args, "--addr", b.cluster.AddressOf(others...))...)
 			if err != nil && growing {
 				return err
 			}

@@ -118,12 +118,12 @@ func Run(ctx context.Context, cfg Config) (result *Result, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.load, err = workload.Start(starting, workload.Config{Gateways: gateways, Addrs: r.addrs, Ensembles: cfg.Ensembles, Seed: cfg.Seed, Lease: cfg.Lease, DialRemote: r.relay.Dial, Baskets: true}); err != nil {
+	if r.load, err = workload.Start(starting, workload.Config{Gateways: gateways, Name: r.cluster.Name(), Addrs: r.addrs, Ensembles: cfg.Ensembles, Seed: cfg.Seed, Lease: cfg.Lease, DialRemote: r.relay.Dial, Baskets: true}); err != nil {
 		return nil, err
 	}
 	defer r.load.Close()
 	defer r.load.Stop()
-	clients := []client.Options{{Addrs: r.addrs()}, {Addrs: r.addrs(), Dial: r.relay.Dial}}
+	clients := []client.Options{{Addrs: r.address()}, {Addrs: r.address(), Dial: r.relay.Dial}}
 	r.subscribers, err = subscribers.Start(starting, subscribers.Config{Clients: clients, Gateways: gateways})
 	if err != nil {
 		return nil, err
@@ -175,7 +175,7 @@ func (r *run) perform(ctx context.Context) *Result {
 func (r *run) startSale(ctx context.Context) (stop func(*Result) history.Verdict) {
 	closing := make(chan struct{})
 	cfg := onsale.Defaults()
-	cfg.Connect, cfg.Stop, cfg.AuditWithin = onsale.Tutti(client.Options{Addrs: r.addrs()}), closing, r.cfg.Patience/2
+	cfg.Connect, cfg.Stop, cfg.AuditWithin = onsale.Tutti(client.Options{Addrs: r.address()}), closing, r.cfg.Patience/2
 	cfg.Seats, cfg.Fans, cfg.Hold, cfg.Tick = 20_000, 0, 2*time.Second, 5*time.Millisecond
 	cfg.Writes, cfg.Reads, cfg.Standing = r.cfg.SaleRate, 10*r.cfg.SaleRate, 0.3
 	var report *onsale.Report
@@ -225,6 +225,8 @@ func (r *run) addrs() (addrs []string) {
 	}
 	return addrs
 }
+
+func (r *run) address() []string { return []string{r.cluster.AddressOf(r.members()...)} }
 
 func (r *run) retire(n *node) {
 	r.mu.Lock()

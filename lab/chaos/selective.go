@@ -53,7 +53,7 @@ func shrinkMTU(b *blow) error {
 	}
 	dialling, cancel := context.WithTimeout(b.ctx, time.Second)
 	defer cancel()
-	writer, err := client.Dial(dialling, client.Options{Addrs: b.addrs(), Timeout: time.Second})
+	writer, err := client.Dial(dialling, client.Options{Addrs: b.address(), Timeout: time.Second})
 	if err != nil {
 		b.note("no node answers")
 		return nil
@@ -77,15 +77,19 @@ func shrinkMTU(b *blow) error {
 	return nil
 }
 
-// spoilClients puts the links between the victims and the remote clients into one of the given
-// conditions. Those clients must get right answers or none, the Go client must find a way round,
-// and the others must not notice.
+// spoilClients puts the links between the victims and the remote Go client into one of the given
+// conditions, and also that between the remote stock clients and their gateway. Those clients must get right
+// answers or none, the Go client must find a way round, and the others must not notice.
 func spoilClients(conditions ...fault.ClientLink) func(*blow) error {
 	return func(b *blow) error {
+		addrs := []string{b.load.OwnGateway()}
 		for _, n := range b.victims {
-			b.relay.Set(n.Addr, conditions[b.random.IntN(len(conditions))])
+			addrs = append(addrs, n.Addr)
+		}
+		for _, addr := range addrs {
+			b.relay.Set(addr, conditions[b.random.IntN(len(conditions))])
 			b.onHeal(func() error {
-				b.relay.Set(n.Addr, fault.ClientLink{})
+				b.relay.Set(addr, fault.ClientLink{})
 				return nil
 			})
 		}

@@ -23,7 +23,7 @@ func TestBasketsThroughAGatewayAndTheGoClient(t *testing.T) {
 	devtest.Must(t, err)
 	stock := redis.NewClient(&redis.Options{Addr: gateway.Addr})
 	defer stock.Close()
-	smart, err := client.Dial(ctx, client.Options{Addrs: cluster.Addrs()})
+	smart, err := client.Dial(ctx, client.Options{Addrs: cluster.Address()})
 	devtest.Must(t, err)
 	defer smart.Close()
 

@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 func TestEveryClockJumpsByAYear(t *testing.T) {
@@ -24,7 +25,7 @@ func TestEveryClockJumpsByAYear(t *testing.T) {
 		return switches[n.Name].Attach(cmd)
 	}})
 	ctx := devtest.Context(t)
-	cl, err := client.Dial(ctx, client.Options{Addrs: c.Addrs()})
+	cl, err := client.Dial(ctx, client.Options{Addrs: c.Address()})
 	devtest.Must(t, err)
 	defer cl.Close()
 	do := func(args ...string) (reply any) {
@@ -67,8 +68,8 @@ func TestEveryClockJumpsByAYear(t *testing.T) {
 	// TIME is the fleet's, not that of the machine that answers: here, a gateway's, whose clock is right.
 	gateway, err := c.AddGateway(ctx)
 	devtest.Must(t, err)
-	for _, addr := range []string{gateway.Addr, c.Addrs()[0]} {
-		rdb := redis.NewClient(&redis.Options{Addr: addr})
+	for _, addr := range []string{gateway.Addr, c.AddressOf(c.Nodes()[0])} {
+		rdb := redis.NewClient(&redis.Options{Addr: addr, Dialer: workload.Dial})
 		defer rdb.Close()
 		devtest.Must(t, devcluster.Until(ctx, 50*time.Millisecond, func() error {
 			told, err := rdb.Time(ctx).Result()

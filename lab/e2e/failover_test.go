@@ -29,7 +29,7 @@ type stage struct {
 func newStage(t *testing.T, nodes int) *stage {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Config{Nodes: nodes, Ensembles: stageEnsembles, Lease: stageLease})
-	load, err := workload.Start(devtest.Context(t), workload.Config{Addrs: c.Addrs, Ensembles: stageEnsembles})
+	load, err := workload.Start(devtest.Context(t), workload.Config{Name: c.Name(), Addrs: c.Addrs, Ensembles: stageEnsembles})
 	devtest.Must(t, err)
 	t.Cleanup(load.Close)
 	t.Cleanup(load.Stop)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -20,9 +21,10 @@ import (
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
-// flood is a stock client that sends ordinary requests as fast as they are answered.
+// flood is a client that sends ordinary requests as fast as they are answered.
 type flood struct {
 	name               string
 	connections, depth int
@@ -67,7 +69,7 @@ func init() {
 
 // send keeps one connection busy, and counts the replies that are not errors.
 func (f flood) send(addr string, tags []string, answered *atomic.Int64) {
-	socket, err := net.Dial("tcp", addr)
+	socket, err := workload.Dial(context.Background(), "tcp", addr)
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -95,11 +97,10 @@ func (f flood) send(addr string, tags []string, answered *atomic.Int64) {
 // when it was due, so that a stall counts against every request that it keeps from being sent.
 func sellPolitely(t testing.TB, addr string, tags []string, lasting time.Duration) (reads, holds []float64, failed int64) {
 	const connections, every = 8, 8 * time.Millisecond
-	elsewhere := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 	var mu sync.Mutex
 	var selling sync.WaitGroup
 	for i := range 2 * connections {
-		socket, err := elsewhere.Dial("tcp", addr)
+		socket, err := workload.DialFrom(t.Context(), net.IPv4(127, 0, 0, 2), addr)
 		devtest.Must(t, err)
 		defer socket.Close()
 		selling.Go(func() {
@@ -166,7 +167,7 @@ func benchmarkFlood(b *testing.B, throughGateway bool) {
 			devtest.Must(b, err)
 			a := arena{cluster: c, process: c.Nodes()[0]}
 			a.tags = keyOfEachEnsemble(views, a.process)[:16]
-			addr := a.process.Addr
+			addr := c.AddressOf(a.process)
 			if throughGateway {
 				addr, _ = startGatewayOn(b, cores[nodes-1:nodes], c, nil)
 			}

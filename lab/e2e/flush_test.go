@@ -3,7 +3,6 @@ package e2e
 import (
 	"bufio"
 	"fmt"
-	"net"
 	"strings"
 	"testing"
 
@@ -16,7 +15,7 @@ import (
 func insist(t *testing.T, addr string, commands ...string) (last string) {
 	t.Helper()
 	devtest.Must(t, devcluster.Until(devtest.Context(t), workload.ProbeEvery, func() error {
-		conn, err := net.Dial("tcp", addr)
+		conn, err := workload.Dial(t.Context(), "tcp", addr)
 		if err != nil {
 			return err
 		}
@@ -46,26 +45,20 @@ func TestFlushAllEmptiesAClusterThatDevHasStarted(t *testing.T) {
 	devtest.Must(t, err)
 	t.Cleanup(ports.Release)
 	gateway := fmt.Sprint("127.0.0.1:", ports.First+9)
-	_, nodes := runDev(t, t.TempDir(), ports.First, "--gateway", gateway)
+	runDev(t, t.TempDir(), ports.First, "--gateway", gateway)
 
 	fill := []string{"POOL.SET {p} 1000", "ONCE {p}request KEEP 600000 INCR {p}counter"}
 	for i := range 300 {
 		fill = append(fill, fmt.Sprintf("SET seat%d held PX 600000", i), fmt.Sprintf("POOL.TAKE {p} {p}%d 1", i))
 	}
-	for _, everywhere := range [][]string{{gateway}, {nodes[0].Addr, nodes[1].Addr, nodes[2].Addr}} {
+	for _, flush := range []string{"FLUSHALL", "FLUSHDB"} {
 		if size := insist(t, gateway, append(fill, "DBSIZE")...); size != "603" {
 			t.Fatalf("before the flush, DBSIZE is %s", size)
 		}
-		var size string
-		// Leaderships may move between one node's flush and the next, but nothing escapes the gateway's.
-		for tries := len(everywhere); tries > 0 && size != "1"; tries-- {
-			for _, addr := range everywhere {
-				if reply := insist(t, addr, "FLUSHALL"); reply != "OK" {
-					t.Fatalf("FLUSHALL at %s gave %s", addr, reply)
-				}
-			}
-			size = insist(t, gateway, "DBSIZE")
+		if reply := insist(t, gateway, flush); reply != "OK" {
+			t.Fatalf("%s gave %s", flush, reply)
 		}
+		size := insist(t, gateway, "DBSIZE")
 		if saved := insist(t, gateway, "EXISTS {p}request"); size != "1" || saved != "1" {
 			t.Fatalf("%s keys are left, and %s of them are the saved reply", size, saved)
 		}
@@ -79,7 +72,7 @@ func TestNoOtherClusterCanBeFlushed(t *testing.T) {
 	gateway, err := c.AddGateway(devtest.Context(t))
 	devtest.Must(t, err)
 	insist(t, gateway.Addr, "SET seat sold")
-	for _, try := range [][2]string{{gateway.Addr, "FLUSHALL"}, {c.Addrs()[0], "FLUSHDB ASYNC"}, {c.Addrs()[0], "TUTTI.FLUSH 0"}} {
+	for _, try := range [][2]string{{gateway.Addr, "FLUSHALL"}, {gateway.Addr, "FLUSHDB ASYNC"}, {c.Address()[0], "TUTTI.FLUSH 0"}} {
 		if reply := insist(t, try[0], try[1]); !strings.Contains(reply, "only on a cluster that `tutti dev` has started") {
 			t.Errorf("%s gave %s", try[1], reply)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 // BenchmarkGatewayCost finds what one core of a gateway carries. The nodes and the callers each have half of the other cores,
@@ -45,7 +46,7 @@ func BenchmarkNodeCost(b *testing.B) {
 			config := pinnedCluster(1, credentials, cores[:1])
 			config.Binary = binary
 			c := devtest.Start(b, config)
-			return front{c.Addrs()[0], c.Nodes()[0].PID()}
+			return front{c.Address()[0], c.Nodes()[0].PID()}
 		}
 	})
 }
@@ -95,6 +96,9 @@ func compareFronts(b *testing.B, setUp func(b *testing.B, credentials string, co
 			confine(b, os.Getpid(), cores[1+len(cores)/2:])
 			defer confine(b, os.Getpid(), cores)
 			for _, load := range frontLoads {
+				if load.watchers > 0 && strings.Contains(fronts[""].addr, "@") {
+					continue // Only a gateway takes SUBSCRIBE.
+				}
 				b.Run(fmt.Sprintf("%s/%dx%d", load.name, load.connections, load.depth), func(b *testing.B) { load.compare(b, fronts, login) })
 			}
 		})
@@ -114,7 +118,7 @@ func (p pipelines) compare(b *testing.B, fronts map[string]front, login auth.Cli
 	sockets := map[string][]net.Conn{}
 	for name, f := range fronts {
 		for i := range p.watchers + p.connections {
-			socket, err := net.Dial("tcp", f.addr)
+			socket, err := net.Dial("tcp", workload.Host(f.addr))
 			devtest.Must(b, err)
 			defer socket.Close()
 			if login.TLS != nil {
@@ -122,6 +126,7 @@ func (p pipelines) compare(b *testing.B, fronts map[string]front, login auth.Cli
 				socket.Write(request("AUTH", login.Password))
 				socket.Read(make([]byte, 100)) // If it failed, so will all that follows.
 			}
+			devtest.Must(b, workload.Greet(socket, f.addr))
 			if i < p.watchers {
 				watchATenth(b, socket, i%10)
 			} else {
@@ -235,7 +240,7 @@ func startGatewayOn(b *testing.B, cores []int, c *devcluster.Cluster, flags []st
 
 func startGatewayOf(b *testing.B, binary string, cores []int, c *devcluster.Cluster, flags []string) front {
 	var addr string
-	gateway := onCores(cores, append([]string{binary, "gateway", "--addr", strings.Join(c.Addrs(), ","), "--listen", "127.0.0.1:0"}, flags...)...)
+	gateway := onCores(cores, append([]string{binary, "gateway", "--addr", c.Address()[0], "--listen", "127.0.0.1:0"}, flags...)...)
 	out, _ := gateway.StdoutPipe()
 	devtest.Must(b, gateway.Start())
 	b.Cleanup(func() {

@@ -18,6 +18,7 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/redis/wire"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 // A greedy client and a polite one share an address here, and there are no passwords. That is the
@@ -82,8 +83,8 @@ var greeds = []greed{
 	}},
 	{name: "bitcount", near: true, request: func(tag string, _ int) []byte { return request("BITCOUNT", tag+"large") }},
 	{name: "get-1MiB", near: true, request: func(tag string, _ int) []byte { return request("GET", tag+"large") }},
-	{name: "scan", request: func(string, int) []byte { return request("SCAN", "0", "COUNT", "1000", "MATCH", "*x*x*x*x*y") }},
-	{name: "dbsize", request: func(string, int) []byte { return request("DBSIZE") }},
+	{name: "scan", gatewaysOnly: true, request: func(string, int) []byte { return request("SCAN", "0", "COUNT", "1000", "MATCH", "*x*x*x*x*y") }},
+	{name: "dbsize", gatewaysOnly: true, request: func(string, int) []byte { return request("DBSIZE") }},
 	{name: "reading-script", near: true, request: eval("EVAL_RO", "redis.call('get', KEYS[1]) for i = 1, 7 do local s = ('x'):rep(1e6) end while true do end")},
 	{name: "idle-script", near: true, request: eval("EVAL", "redis.call('get', KEYS[1]) while true do end")},
 	{name: "writing-script", request: eval("EVAL", "redis.call('incr', KEYS[1]) for i = 1, 2e5 do end")},
@@ -99,8 +100,12 @@ var greeds = []greed{
 		return bytes.Repeat(withEach("MGET", 8, func(int) []string { return []string{tag + "large"} }), 10)
 	}},
 	{name: "half-sent", once: true, request: func(tag string, _ int) []byte { return request("SET", tag, megabyte)[:900_000] }},
-	{name: "idle-waits", once: true, request: func(tag string, _ int) []byte {
+	{name: "idle-waits", once: true, gatewaysOnly: true, request: func(tag string, _ int) []byte {
 		return withEach("CAS.WAIT 31536000000", 400, func(i int) []string { return []string{fmt.Sprint(tag, i, megabyte[:1000]), "0"} })
+	}},
+	{name: "idle-awaits", once: true, nodeOnly: true, request: func(tag string, _ int) []byte {
+		await := withEach("TUTTI.AWAIT 1", 400, func(i int) []string { return []string{fmt.Sprint(tag, i, megabyte[:1000]), "0"} })
+		return append(request("TUTTI.STREAM", "none"), await...)
 	}},
 	{name: "streams", varies: true, once: true, nodeOnly: true, request: func(_ string, serial int) []byte {
 		watch := withEach("TUTTI.WATCH", greedEnsembles, func(i int) []string { return []string{fmt.Sprint(i)} })
@@ -116,11 +121,11 @@ var hoards = []greed{
 	{name: "small-reads", request: func(tag string, _ int) []byte { return bytes.Repeat(request("GETRANGE", tag+"map", "0", "3999"), 500) }},
 	{name: "getset-1MiB", request: func(tag string, _ int) []byte { return request("GETSET", tag+"large", megabyte) }},
 	{name: "echo-8MiB", request: func(string, int) []byte { return request("ECHO", strings.Repeat(megabyte, 8)) }},
-	{name: "empty-arguments", request: func(string, int) []byte {
+	{name: "empty-arguments", gatewaysOnly: true, request: func(string, int) []byte {
 		return withEach("UNSUBSCRIBE", 32000, func(int) []string { return []string{""} })
 	}},
 	{name: "script-reply", request: eval("EVAL_RO", "return ('x'):rep(2e6)")},
-	{name: "wait-1MiB", request: func(tag string, _ int) []byte {
+	{name: "wait-1MiB", gatewaysOnly: true, request: func(tag string, _ int) []byte {
 		return withEach("CAS.WAIT 0", 24, func(int) []string { return []string{tag + "large", "0"} })
 	}},
 	{name: "whole-streams", once: true, nodeOnly: true, request: func(string, int) []byte {
@@ -138,7 +143,7 @@ const greedEnsembles = 256
 // the machine with its victim, so it avoids costs of its own, such as filling large socket buffers.
 func (g greed) indulge(ctx context.Context, addr string, next func() []byte) {
 	for wait.For(ctx, 100*time.Millisecond) {
-		socket, err := net.Dial("tcp", addr)
+		socket, err := workload.Dial(ctx, "tcp", addr)
 		if err != nil {
 			continue
 		}
@@ -172,6 +177,13 @@ type arena struct {
 	tags []string
 }
 
+func (a arena) addr() string {
+	if slices.Contains(a.cluster.Gateways(), a.process) {
+		return a.process.Addr
+	}
+	return a.cluster.AddressOf(a.process)
+}
+
 func newArena(t testing.TB, nodes int, throughGateway bool) arena {
 	c, ctx := devtest.Start(t, devcluster.Config{Nodes: nodes, Ensembles: greedEnsembles}), devtest.Context(t)
 	devtest.Must(t, c.WaitHealthy(ctx))
@@ -179,7 +191,7 @@ func newArena(t testing.TB, nodes int, throughGateway bool) arena {
 	devtest.Must(t, err)
 	a := arena{cluster: c, process: c.Nodes()[0]}
 	a.tags = keyOfEachEnsemble(views, a.process)[:16]
-	setup := plainClient(t, a.process.Addr, 1)
+	setup := plainClient(t, a.addr(), 1)
 	for _, tag := range a.tags {
 		// This is not what is tested, and on a starved machine so large a write may time out.
 		devtest.Must(t, devcluster.Until(ctx, 50*time.Millisecond, func() error {
@@ -222,12 +234,12 @@ func (a arena) suffer(t testing.TB, g greed, connections int, lasting time.Durat
 			}
 			return same
 		}
-		greedy.Go(func() { g.indulge(ctx, a.process.Addr, next) })
+		greedy.Go(func() { g.indulge(ctx, a.addr(), next) })
 	}
 	var mu sync.Mutex
 	times = map[string][]float64{}
 	repeat := func(name string, pause time.Duration, args ...any) {
-		client := plainClient(t, a.process.Addr, 1)
+		client := plainClient(t, a.addr(), 1)
 		defer client.Close()
 		for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(pause) {
 			sent := time.Now()
@@ -273,11 +285,11 @@ func peakMegabytes(t testing.TB, pid int) float64 {
 // Together the greedy connections ask for more than all the memory for buffers. Waits for time are
 // left to the tests of package resp, where they do not depend on the speed of the machine.
 func TestAClientThatHoardsMemoryFailsNoRequestOfAnother(t *testing.T) {
-	names := []string{"half-sent", "idle-waits"}
+	names := []string{"half-sent", "idle-waits", "idle-awaits"}
 	for _, throughGateway := range []bool{false, true} {
 		a := newArena(t, 1, throughGateway)
 		for _, g := range greeds {
-			if !slices.Contains(names, g.name) {
+			if !slices.Contains(names, g.name) || !g.appliesTo(throughGateway) {
 				continue
 			}
 			if _, failures := a.suffer(t, g, 160, 1500*time.Millisecond); len(failures) > 0 {

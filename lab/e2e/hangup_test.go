@@ -1,9 +1,6 @@
 package e2e
 
 import (
-	"bufio"
-	"fmt"
-	"net"
 	"testing"
 	"time"
 
@@ -11,40 +8,28 @@ import (
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
-// The pause is far shorter than the lease, so the node itself has no reason to notice it.
+// The pause ends as soon as the writes are promised to have applied or never to.
 func TestAWriteWhoseSenderHungUpDuringAPauseNeverApplies(t *testing.T) {
 	t.Parallel()
-	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1, Lease: 2 * time.Second})
-	node := c.Nodes()[0]
-	dial := func() net.Conn {
-		conn, err := net.Dial("tcp", node.Addr)
-		devtest.Must(t, err)
-		devtest.Must(t, conn.SetDeadline(time.Now().Add(devtest.Patience)))
-		t.Cleanup(func() { conn.Close() })
-		return conn
-	}
-	ask := func(conn net.Conn, request string) string {
-		fmt.Fprintf(conn, "%s\r\n", request)
-		reply, err := bufio.NewReader(conn).ReadString('\n')
-		devtest.Must(t, err)
-		return reply
-	}
-	reader, accepted := dial(), dial()
-	ask(accepted, "PING")
+	gateway := devtest.Gateway(t, devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1, Lease: 2 * time.Second}))
+	insist(t, gateway.Addr, "GET seat")
+	accepted := dialCaller(t, gateway.Addr)
+	accepted.send("PING")
+	accepted.expect("+PONG|")
 
-	node.Freeze()
+	gateway.Freeze()
 	time.Sleep(100 * time.Millisecond)
-	for i, writer := range []net.Conn{accepted, dial()} { // The second waits in the accept queue.
+	for i, writer := range []caller{accepted, dialCaller(t, gateway.Addr)} { // The second waits in the accept queue.
 		for seat := range 500 {
-			fmt.Fprintf(writer, "CAS.SET seat:%d:%d 0 ann\r\n", i, seat)
+			writer.send("CAS.SET seat:%d:%d 0 ann", i, seat)
 		}
 		writer.Close()
 	}
-	time.Sleep(100 * time.Millisecond)
-	node.Thaw()
+	time.Sleep(1500 * time.Millisecond)
+	gateway.Thaw()
 
 	time.Sleep(300 * time.Millisecond)
-	if reply := ask(reader, "DBSIZE"); reply != ":0\r\n" {
-		t.Errorf("DBSIZE is %q after writes whose senders had hung up", reply)
+	if size := insist(t, gateway.Addr, "DBSIZE"); size != "0" {
+		t.Errorf("DBSIZE is %s after writes whose senders had hung up", size)
 	}
 }

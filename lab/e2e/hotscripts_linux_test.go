@@ -54,7 +54,7 @@ func offerHotScripts(c *client.Client, perSecond float64, counted time.Duration)
 func BenchmarkOverloadOfAHotKeysScripts(b *testing.B) {
 	const lasting = 3 * time.Second
 	s := newStorm(b, false, 0)
-	c, err := client.Dial(b.Context(), client.Options{Addrs: s.Addrs()})
+	c, err := client.Dial(b.Context(), client.Options{Addrs: s.Address()})
 	devtest.Must(b, err)
 	defer c.Close()
 	var loop sync.WaitGroup

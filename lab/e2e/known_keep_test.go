@@ -15,7 +15,7 @@ func TestKnownL8ARequestThatItsCallerRepeatsAfterItsKeepAppliesOnce(t *testing.T
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
 	ctx := devtest.Context(t)
-	c, err := client.Dial(ctx, client.Options{Addrs: cluster.Addrs(), Timeout: devtest.Patience})
+	c, err := client.Dial(ctx, client.Options{Addrs: cluster.Address(), Timeout: devtest.Patience})
 	devtest.Must(t, err)
 	defer c.Close()
 	request := client.Request{Key: "{sold}request", Keep: 200 * time.Millisecond}

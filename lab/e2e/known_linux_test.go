@@ -23,6 +23,7 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/knownbug"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 // shareOneCore confines the arena's nodes to a core, with some programs that never rest.
@@ -68,7 +69,7 @@ func holdBesideAFlood(t *testing.T, widths []int, requests func(connection int) 
 	devtest.Must(t, err)
 	a := arena{cluster: cluster, process: gateway}
 	a.shareOneCore(t, 16)
-	c, err := client.Dial(devtest.Context(t), client.Options{Addrs: a.cluster.Addrs(), Timeout: 1500 * time.Millisecond})
+	c, err := client.Dial(devtest.Context(t), client.Options{Addrs: a.cluster.Address(), Timeout: 1500 * time.Millisecond})
 	devtest.Must(t, err)
 	defer c.Close()
 	// The flood and the holds both go to every leader.
@@ -122,7 +123,7 @@ func TestKnownA21AFloodThatIsSlowedBehindAGatewayGetsTimeouts(t *testing.T) {
 	var first sync.Once
 	write := func(from byte, to string, connections, depth int) {
 		for i := range connections {
-			socket, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, from)}}).Dial("tcp", to)
+			socket, err := workload.DialFrom(t.Context(), net.IPv4(127, 0, 0, from), to)
 			devtest.Must(t, err)
 			context.AfterFunc(ctx, func() { socket.Close() })
 			callers.Go(func() {
@@ -138,7 +139,7 @@ func TestKnownA21AFloodThatIsSlowedBehindAGatewayGetsTimeouts(t *testing.T) {
 			})
 		}
 	}
-	write(2, c.Nodes()[0].Addr, 16, 1)
+	write(2, c.Address()[0], 16, 1)
 	write(3, gateway.Addr, 6000, 4)
 	callers.Wait()
 	knownbug.Expect(t, "A21", failure)

@@ -60,7 +60,7 @@ func (s *storm) repeat(ctx context.Context, b *testing.B, connections int, reque
 		tags := keyOfEachEnsemble(views, n)
 		for i := range connections / len(s.Nodes()) {
 			same := requests(fmt.Sprint(tags[i%len(tags)], "flood"))
-			sending.Go(func() { greed{}.indulge(ctx, n.Addr, func() []byte { return same }) })
+			sending.Go(func() { greed{}.indulge(ctx, s.AddressOf(n), func() []byte { return same }) })
 		}
 	}
 }

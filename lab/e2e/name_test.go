@@ -61,7 +61,7 @@ func TestAGatewayIgnoresAnotherClusterAtARemovedNodesAddress(t *testing.T) {
 	devtest.Must(t, err)
 	defer cluster.Kill()
 	leaver := cluster.Nodes()[3]
-	c := behindGateway(t, cluster.Nodes()[0].Addr, leaver.Addr)
+	c := behindGateway(t, cluster.AddressOf(cluster.Nodes()[0], leaver))
 	setSeats(ctx, t, c, "ann")
 	_, err = cluster.Admin(ctx, "remove", leaver.Name)
 	devtest.Must(t, err)
@@ -145,7 +145,7 @@ func TestAGatewaySellsASeatOnlyOnceThroughARestoreAndASecondInit(t *testing.T) {
 	t.Parallel()
 	cfg := devcluster.Config{Nodes: 1, Ensembles: 4, Port: firstPort(t)}
 	old := devtest.Start(t, cfg)
-	ctx, c, backup := devtest.Context(t), behindGateway(t, old.Addrs()...), filepath.Join(t.TempDir(), "backup")
+	ctx, c, backup := devtest.Context(t), behindGateway(t, old.Address()...), filepath.Join(t.TempDir(), "backup")
 	_, err := old.Admin(ctx, "backup", backup)
 	devtest.Must(t, err)
 	setSeats(ctx, t, c, "ann")
@@ -164,21 +164,18 @@ func TestARestoredClusterServesOnlyAReplayUntilItIsOpened(t *testing.T) {
 	_, err := old.Admin(ctx, "backup", backup)
 	devtest.Must(t, err)
 	cluster := devtest.Launch(t, devcluster.Config{Nodes: 1, Credentials: credentials})
-	out, err := cluster.Admin(ctx, "restore", backup)
+	_, err = cluster.Admin(ctx, "restore", backup)
 	devtest.Must(t, err)
 	as := func(role auth.Role, replay bool) client.Options {
 		login, err := auth.LoadClient(auth.ClientFiles(credentials, role))
 		devtest.Must(t, err)
-		return client.Options{Addrs: []string{printedAddress.FindString(out)}, TLS: login.TLS, Password: login.Password, Replay: replay}
+		return client.Options{Addrs: cluster.Address(), TLS: login.TLS, Password: login.Password, Replay: replay}
 	}
 
 	admin := as(auth.Admin, false)
-	stock := redis.NewClient(&redis.Options{Addr: cluster.Addrs()[0], TLSConfig: admin.TLS, Password: admin.Password, MaxRetries: -1})
+	stock := redis.NewClient(&redis.Options{Addr: devtest.Gateway(t, cluster).Addr, Password: admin.Password, MaxRetries: -1})
 	defer stock.Close()
 	closedTo(t, stock, "seat", "closed to clients")
-	declared := redis.NewClient(&redis.Options{Addr: cluster.Addrs()[0], TLSConfig: admin.TLS, Password: admin.Password, MaxRetries: -1, ClientName: "keeps-watch"})
-	defer declared.Close()
-	refusedWith(t, declared, "seat", "closed to clients", "WATCH KEY")
 	if _, err := client.Dial(ctx, as(auth.Write, true)); !strings.Contains(fmt.Sprint(err), "only the admin password") {
 		t.Errorf("a replay with the write password gave %v", err)
 	}
@@ -275,7 +272,7 @@ func TestAClientLeavesANodeThatIsNotTheOneThatItDialled(t *testing.T) {
 	cluster, ctx := devtest.Start(t, devcluster.Config{Nodes: 3, Peers: 3, Ensembles: 6}), devtest.Context(t)
 	addrs := cluster.Addrs()
 	var right atomic.Bool
-	c := dialWith(t, client.Options{Addrs: addrs[2:], Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
+	c := dialWith(t, client.Options{Addrs: []string{cluster.AddressOf(cluster.Nodes()[2])}, Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
 		if i := slices.Index(addrs[:2], addr); i >= 0 && !right.Load() {
 			addr = addrs[1-i]
 		}

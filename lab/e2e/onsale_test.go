@@ -21,7 +21,7 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 	c, ctx := devtest.Start(t, devcluster.Config{Lease: 2 * time.Second}), devtest.Context(t)
 	stop, selling := make(chan struct{}), make(chan struct{}, 1)
 	sale := onsale.Defaults()
-	sale.Connect = onsale.Tutti(client.Options{Addrs: c.Addrs(), Timeout: time.Minute, StartWithin: 2 * time.Second})
+	sale.Connect = onsale.Tutti(client.Options{Addrs: c.Address(), Timeout: time.Minute, StartWithin: 2 * time.Second})
 	sale.Seats, sale.Reads, sale.Writes, sale.Stop = 9000, 500, 500, stop
 	sale.Progress = func(time.Duration, onsale.Summary) {
 		select {

@@ -33,7 +33,7 @@ func TestOpenWaitsForEveryEnsembleToAnswer(t *testing.T) {
 	away.Kill()
 
 	// The command would keep trying for half a minute.
-	operator, err := admin.NewClient([]string{root.Leader.Addr}, auth.Client{})
+	operator, err := admin.NewClient([]string{cluster.AddressOf(root.Leader)}, auth.Client{})
 	devtest.Must(t, err)
 	defer operator.Close()
 	brief, cancel := context.WithTimeout(ctx, 8*time.Second)

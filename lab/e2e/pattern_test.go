@@ -15,7 +15,7 @@ func TestAVeryLateCopyOfAHoldTakesNoSeat(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
 	ctx := devtest.Context(t)
-	c, err := client.Dial(ctx, client.Options{Addrs: cluster.Addrs(), Timeout: devtest.Patience})
+	c, err := client.Dial(ctx, client.Options{Addrs: cluster.Address(), Timeout: devtest.Patience})
 	devtest.Must(t, err)
 	defer c.Close()
 	const seat, order = "{row7}:1", "order:{row7}:ann"

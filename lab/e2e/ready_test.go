@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
@@ -45,11 +43,9 @@ func TestReadinessEndsWhileANodeIsAloneOrBehindAfterAFullRestart(t *testing.T) {
 
 	late := c.Node("n2")
 	late.Kill()
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{nodes[0].Addr}})
-	defer client.Close()
+	client := plainClient(t, startGateway(t, c), 1)
 	for i := range 4 {
 		devtest.Must(t, devcluster.Until(ctx, 50*time.Millisecond, func() error {
-			client.ReloadState(ctx)
 			return client.Set(ctx, fmt.Sprint("{row}", i), strings.Repeat("v", 1<<20), 0).Err()
 		}))
 	}

@@ -62,7 +62,7 @@ func (s secured) startTLSGateway() (addr, logPath string) {
 	log, err := os.Create(filepath.Join(s.t.TempDir(), "gateway.log"))
 	devtest.Must(s.t, err)
 	defer log.Close()
-	gateway := exec.CommandContext(s.ctx, devtest.Binary(s.t), "gateway", "--addr", strings.Join(s.Addrs(), ","), "--listen", "127.0.0.1:0",
+	gateway := exec.CommandContext(s.ctx, devtest.Binary(s.t), "gateway", "--addr", s.Address()[0], "--listen", "127.0.0.1:0",
 		"--ca", "ca.crt", "--cert", "gateway.crt", "--key", "gateway.key")
 	gateway.Dir, gateway.Stderr = s.credentials, log
 	out, err := gateway.StdoutPipe()
@@ -123,7 +123,7 @@ func TestEveryPasswordAndCertificateChangesUnderLoad(t *testing.T) {
 			current, _ := passwords.Load(user)
 			return current.(string)
 		}
-		direct, err := client.Dial(s.ctx, client.Options{Addrs: s.Addrs(), TLS: new(tls.Config), CurrentRootCAs: roots.Load, User: user, CurrentPassword: password})
+		direct, err := client.Dial(s.ctx, client.Options{Addrs: s.Address(), TLS: new(tls.Config), CurrentRootCAs: roots.Load, User: user, CurrentPassword: password})
 		devtest.Must(t, err)
 		stock := redis.NewClient(&redis.Options{
 			MaxRetries: -1, DialerRetries: 1, ConnMaxLifetime: connectionLife,

@@ -43,8 +43,7 @@ func BenchmarkRelease(b *testing.B) {
 	const source = "if redis.call('GET', KEYS[1]) == ARGV[1] then return redis.call('DEL', KEYS[1]) else return 0 end"
 	const connections = 32
 	c, ctx := devtest.Start(b, devcluster.Config{Ensembles: 256, Lease: 2 * time.Second}), b.Context()
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs(), PoolSize: connections})
-	defer client.Close()
+	client := plainClient(b, startGateway(b, c), connections)
 	sha, err := client.ScriptLoad(ctx, source).Result()
 	devtest.Must(b, err)
 
@@ -122,7 +121,7 @@ func BenchmarkHostileScripts(b *testing.B) {
 			devtest.Must(b, err)
 			target := c.Nodes()[0]
 			keys := keyOfEachEnsemble(before, target)
-			addr := target.Addr
+			addr := c.AddressOf(target)
 			if attack[0] == throughGateway {
 				addr = startGateway(b, c)
 			}

@@ -13,11 +13,12 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/redis/gateway"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 // startGateway runs a gateway in this process, and returns its address.
 func startGateway(t testing.TB, c *devcluster.Cluster) string {
-	g, err := gateway.Start(gateway.Config{Addrs: c.Addrs(), Listen: "127.0.0.1:0"})
+	g, err := gateway.Start(gateway.Config{Addrs: c.Address(), Listen: "127.0.0.1:0"})
 	devtest.Must(t, err)
 	t.Cleanup(func() { g.Stop() })
 	return g.Addrs()[0]
@@ -25,7 +26,7 @@ func startGateway(t testing.TB, c *devcluster.Cluster) string {
 
 // plainClient never sends a command twice.
 func plainClient(t testing.TB, addr string, connections int) *redis.Client {
-	client := redis.NewClient(&redis.Options{Addr: addr, MaxRetries: -1, PoolSize: connections, ReadTimeout: devtest.Patience})
+	client := redis.NewClient(&redis.Options{Addr: addr, Dialer: workload.Dial, MaxRetries: -1, PoolSize: connections, ReadTimeout: devtest.Patience})
 	t.Cleanup(func() { client.Close() })
 	return client
 }

@@ -89,7 +89,7 @@ func (s secured) awaitLogin(n *devcluster.Node, user, password string) (overHTTP
 	}))
 	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 	defer cancel()
-	cl, byClient := client.Dial(ctx, client.Options{Addrs: []string{n.Addr}, TLS: trust, User: user, Password: password})
+	cl, byClient := client.Dial(ctx, client.Options{Addrs: []string{s.AddressOf(n)}, TLS: trust, User: user, Password: password})
 	if byClient == nil {
 		cl.Close()
 	}

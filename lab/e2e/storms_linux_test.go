@@ -28,6 +28,7 @@ import (
 	"github.com/brightgate/tutti/internal/demo/onsale"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 // These benchmarks put five nodes under more pressure than they can take. They need five cores:
@@ -112,7 +113,7 @@ func (s *storm) elections(b *testing.B) (sum float64) {
 
 // sell runs `tutti bench`, which checks every answer, in a process of its own.
 func (s *storm) sell(b *testing.B, args ...string) (report onsale.Report) {
-	args = append([]string{"bench", "--json", "--seats", "90000", "--addr", strings.Join(s.Addrs(), ",")}, args...)
+	args = append([]string{"bench", "--json", "--seats", "90000", "--addr", s.Address()[0]}, args...)
 	out, err := s.Exec(b.Context(), append(args, s.flags...)...)
 	if err == nil {
 		err = json.Unmarshal([]byte(out), &report)
@@ -130,7 +131,7 @@ func BenchmarkStormOfHandshakes(b *testing.B) {
 		b.Run(at, func(b *testing.B) {
 			s := newStorm(b, true, 2)
 			target := s.Nodes()[0]
-			addr, pid := target.Addr, target.PID()
+			addr, pid := s.AddressOf(target), target.PID()
 			if at == "gateway" {
 				addr, pid = s.secureGateway(b)
 			}
@@ -181,13 +182,17 @@ func (s *storm) secureGateway(b *testing.B) (addr string, pid int) {
 // logIn reports whether a new connection got in within 10 s. If so, it stays open.
 func (s *storm) logIn(b *testing.B, addr string, from net.IP) bool {
 	deadline := time.Now().Add(10 * time.Second)
-	socket, err := (&net.Dialer{Deadline: deadline, LocalAddr: &net.TCPAddr{IP: from}}).Dial("tcp", addr)
+	socket, err := (&net.Dialer{Deadline: deadline, LocalAddr: &net.TCPAddr{IP: from}}).Dial("tcp", workload.Host(addr))
 	if err != nil {
 		return false
 	}
 	socket.SetDeadline(deadline)
 	// The crowd has only two cores, and checking the certificate would make it slower than its target.
 	secure := tls.Client(socket, &tls.Config{InsecureSkipVerify: true})
+	if workload.Greet(secure, addr) != nil {
+		socket.Close()
+		return false
+	}
 	secure.Write(request("AUTH", s.login.Password))
 	if reply, _ := bufio.NewReaderSize(secure, 64).ReadString('\n'); reply != "+OK\r\n" {
 		socket.Close()
@@ -205,7 +210,7 @@ func BenchmarkStormOfGateways(b *testing.B) {
 			b.Run(fmt.Sprint(fault, "/", gateways), func(b *testing.B) {
 				s := newStorm(b, true, 0)
 				var dials atomic.Int64
-				options := client.Options{Addrs: s.Addrs(), TLS: s.login.TLS, Password: s.login.Password}
+				options := client.Options{Addrs: s.Address(), TLS: s.login.TLS, Password: s.login.Password}
 				options.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 					socket, err := new(net.Dialer).DialContext(ctx, network, addr)
 					if err == nil {
@@ -328,7 +333,7 @@ func BenchmarkOverloadOfWriters(b *testing.B) {
 				leader := s.Nodes()[i%5]
 				tags := keyOfEachEnsemble(views, leader)
 				pipeline := bytes.Repeat(request("SET", tags[i%len(tags)], megabyte[:200]), depth)
-				socket, err := net.Dial("tcp", leader.Addr)
+				socket, err := workload.Dial(b.Context(), "tcp", s.AddressOf(leader))
 				devtest.Must(b, err)
 				defer socket.Close()
 				socket.SetDeadline(time.Now().Add(lasting))
@@ -356,7 +361,7 @@ func BenchmarkOverloadOfWriters(b *testing.B) {
 // BenchmarkOverloadOfAHotKey offers the Go client four times as many scripts on one key as its leader can run.
 func BenchmarkOverloadOfAHotKey(b *testing.B) {
 	s := newStorm(b, false, 1)
-	c, err := client.Dial(b.Context(), client.Options{Addrs: s.Addrs()})
+	c, err := client.Dial(b.Context(), client.Options{Addrs: s.Address()})
 	devtest.Must(b, err)
 	defer c.Close()
 	var mu sync.Mutex

@@ -27,7 +27,7 @@ func TestACutOffClientReachesASecuredLeaderWithItsOwnRights(t *testing.T) {
 	dial := func(role auth.Role) *client.Client {
 		as, err := auth.LoadClient(auth.ClientFiles(credentials, role))
 		devtest.Must(t, err)
-		cl, err := client.Dial(ctx, client.Options{Addrs: c.Addrs(), TLS: as.TLS, Password: as.Password, Dial: relay.Dial})
+		cl, err := client.Dial(ctx, client.Options{Addrs: c.Address(), TLS: as.TLS, Password: as.Password, Dial: relay.Dial})
 		devtest.Must(t, err)
 		t.Cleanup(func() { cl.Close() })
 		return cl

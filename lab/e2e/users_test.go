@@ -49,7 +49,7 @@ func (s secured) run(line string) string {
 func (s secured) dial(user, password string) (*client.Client, error) {
 	trust, err := auth.ClientTLS(filepath.Join(s.credentials, "ca.crt"))
 	devtest.Must(s.t, err)
-	cl, err := client.Dial(s.ctx, client.Options{Addrs: s.Addrs(), TLS: trust, User: user, Password: password})
+	cl, err := client.Dial(s.ctx, client.Options{Addrs: s.Address(), TLS: trust, User: user, Password: password})
 	if err == nil {
 		s.t.Cleanup(func() { cl.Close() })
 	}

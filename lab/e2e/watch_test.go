@@ -17,27 +17,22 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/subscribers"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 func dialCluster(t *testing.T, c *devcluster.Cluster) *client.Client {
-	tutti, err := client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs()})
+	tutti, err := client.Dial(devtest.Context(t), client.Options{Addrs: c.Address()})
 	devtest.Must(t, err)
 	t.Cleanup(func() { tutti.Close() })
 	return tutti
-}
-
-func addGateway(t *testing.T, c *devcluster.Cluster) *devcluster.Node {
-	g, err := c.AddGateway(devtest.Context(t))
-	devtest.Must(t, err)
-	return g
 }
 
 func TestSubscribersThroughFaults(t *testing.T) {
 	t.Parallel()
 	ctx := devtest.Context(t)
 	c := devtest.Start(t, devcluster.Config{Nodes: 5, Ensembles: stageEnsembles, Lease: stageLease})
-	first, second := addGateway(t, c), addGateway(t, c)
-	load, err := subscribers.Start(ctx, subscribers.Config{Clients: []client.Options{{Addrs: c.Addrs()}}, Gateways: []string{first.Addr, second.Addr}})
+	first, second := devtest.Gateway(t, c), devtest.Gateway(t, c)
+	load, err := subscribers.Start(ctx, subscribers.Config{Clients: []client.Options{{Addrs: c.Address()}}, Gateways: []string{first.Addr, second.Addr}})
 	devtest.Must(t, err)
 	defer load.Close()
 	nodes := c.Nodes()
@@ -102,7 +97,7 @@ type caller struct {
 }
 
 func dialCaller(t *testing.T, addr string) caller {
-	socket, err := net.Dial("tcp", addr)
+	socket, err := workload.Dial(t.Context(), "tcp", addr)
 	devtest.Must(t, err)
 	t.Cleanup(func() { socket.Close() })
 	socket.SetDeadline(time.Now().Add(devtest.Patience))
@@ -138,29 +133,27 @@ func TestWait(t *testing.T) {
 	ctx := devtest.Context(t)
 	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4})
 	tutti := dialCluster(t, c)
-	for name, addr := range map[string]string{"node": c.Addrs()[0], "gateway": addGateway(t, c).Addr} {
-		a, b := "{"+name+"}a", "{"+name+"}b"
-		caller := dialCaller(t, addr)
-		caller.send("CAS.WAIT 30 %s 0", a)
-		caller.expect("*-1|")
-		caller.send("CAS.WAIT 600000 %s 7", a)
-		caller.expect("*1|*2|$-1|:0|")
+	const a, b = "{row}a", "{row}b"
+	caller := dialCaller(t, devtest.Gateway(t, c).Addr)
+	caller.send("CAS.WAIT 30 %s 0", a)
+	caller.expect("*-1|")
+	caller.send("CAS.WAIT 600000 %s 7", a)
+	caller.expect("*1|*2|$-1|:0|")
 
-		caller.send("CAS.WAIT 600000 %s 0 %s 0", a, b)
-		caller.send("PING")
-		time.Sleep(100 * time.Millisecond)
-		version, err := tutti.CompareAndSet(ctx, 0, client.Item{Key: b, Value: []byte("ann")})
-		devtest.Must(t, err)
-		caller.expect("*2|*2|$-1|:0|*2|$3|ann|:%d|+PONG|", version)
+	caller.send("CAS.WAIT 600000 %s 0 %s 0", a, b)
+	caller.send("PING")
+	time.Sleep(100 * time.Millisecond)
+	version, err := tutti.CompareAndSet(ctx, 0, client.Item{Key: b, Value: []byte("ann")})
+	devtest.Must(t, err)
+	caller.expect("*2|*2|$-1|:0|*2|$3|ann|:%d|+PONG|", version)
 
-		version, err = tutti.CompareAndSet(ctx, 300*time.Millisecond, client.Item{Key: a, Value: []byte("bob")})
-		devtest.Must(t, err)
-		caller.send("CAS.WAIT 600000 %s %d", a, version)
-		caller.expect("*1|*2|$-1|:0|")
+	version, err = tutti.CompareAndSet(ctx, 300*time.Millisecond, client.Item{Key: a, Value: []byte("bob")})
+	devtest.Must(t, err)
+	caller.send("CAS.WAIT 600000 %s %d", a, version)
+	caller.expect("*1|*2|$-1|:0|")
 
-		caller.send("CAS.WAIT 1 a 0 b 0")
-		caller.expect("-CROSSSLOT")
-	}
+	caller.send("CAS.WAIT 1 a 0 b 0")
+	caller.expect("-CROSSSLOT")
 
 	brief, cancel := context.WithCancel(ctx)
 	time.AfterFunc(100*time.Millisecond, cancel)
@@ -173,7 +166,7 @@ func TestWaitBehindAGatewayOutlivesAFrozenLeader(t *testing.T) {
 	t.Parallel()
 	ctx := devtest.Context(t)
 	c := devtest.Start(t, devcluster.Config{Nodes: 3, Ensembles: 4, Lease: stageLease})
-	caller := dialCaller(t, addGateway(t, c).Addr)
+	caller := dialCaller(t, devtest.Gateway(t, c).Addr)
 	caller.send("CAS.WAIT 600000 %s 0", watchedSeat)
 	time.Sleep(2 * time.Second)
 	place, err := c.Locate(ctx, watchedSeat)
@@ -209,7 +202,7 @@ func TestAGatewaysSubscribersShareOneWatch(t *testing.T) {
 	ctx, cancel := context.WithCancel(devtest.Context(t))
 	defer cancel()
 	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4})
-	gateway := addGateway(t, c)
+	gateway := devtest.Gateway(t, c)
 	const crowd = 50
 	snapshots := make(chan bool, 4*crowd)
 	for range crowd {
@@ -226,7 +219,7 @@ func TestAGatewaysSubscribersShareOneWatch(t *testing.T) {
 			t.Fatal("some subscribers got no snapshot")
 		}
 	}
-	if n := connectedClients(t, dialCaller(t, c.Addrs()[0])); n > crowd/5 {
+	if n := connectedClients(t, dialCaller(t, c.Address()[0])); n > crowd/5 {
 		t.Errorf("the node has %d connections", n)
 	}
 

@@ -83,7 +83,7 @@ func (c *cluster) host(cfg devcluster.Config, f func(*cluster) error) (err error
 		c.sayWarnings(began.Add(c.ready), ended)
 		err = errors.Join(err, c.nodes.Crashes())
 	}()
-	if c.operator, err = admin.NewClient(c.nodes.Addrs(), auth.Client{}); err != nil {
+	if c.operator, err = admin.NewClient(c.nodes.Address(), auth.Client{}); err != nil {
 		return err
 	}
 	defer c.operator.Close()

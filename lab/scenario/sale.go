@@ -22,7 +22,7 @@ const (
 
 func (c *cluster) clientOptions() client.Options {
 	// Long enough to sit out a failover.
-	options := client.Options{Addrs: c.nodes.Addrs(), Timeout: max(5*time.Second, 3*c.Lease)}
+	options := client.Options{Addrs: c.nodes.Address(), Timeout: max(5*time.Second, 3*c.Lease)}
 	if c.relay != nil {
 		options.Dial = c.relay.Dial
 	}

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -15,8 +14,9 @@ import (
 type actor struct {
 	*Load
 	random *rand.Rand
-	dial   dialer // of its plain connections
-	do     func(Command) *history.Op
+	// spoiled is set if its plain connections are those of Config.DialRemote.
+	spoiled bool
+	do      func(Command) *history.Op
 }
 
 func (a *actor) think() time.Duration { return time.Duration(a.random.Int64N(int64(thinkTime))) }
@@ -133,17 +133,12 @@ func persisted(op *history.Op, reply any) bool {
 }
 
 func (a *actor) actAsStockClient() {
-	a.routeAsStockClient(func(via router) {
-		transact := func() {
-			r := a.others.pick(a.random)
-			via(r.counter, func(conn *Conn) *history.Op { return conn.transact(a.party(r), r.counter) })
-		}
+	a.callOwnGateway(func(conn *Conn) {
+		r := a.others.pick(a.random)
+		transact := func() { conn.transact(a.party(r), r.counter) }
 		setTimers := func() {
-			r, send := a.others.pick(a.random), (*Conn).holdInTransaction
-			if a.random.IntN(2) == 0 {
-				send = (*Conn).extendInTransaction
-			}
-			via(r.counter, func(conn *Conn) *history.Op { return send(conn, a.party(r), a.ttl()) })
+			send := []func([]string, time.Duration){conn.holdInTransaction, conn.extendInTransaction}[a.random.IntN(2)]
+			send(a.party(r), a.ttl())
 		}
 		steps := []func(){a.shop, a.tinker, transact, setTimers}
 		steps[a.random.IntN(len(steps))]()
@@ -153,47 +148,4 @@ func (a *actor) actAsStockClient() {
 // unsent stands for a request for which there was no connection. It is in no history.
 func (a *actor) unsent() *history.Op {
 	return &history.Op{Start: a.Now(), End: a.Now(), Outcome: history.NotApplied, Keys: make([]history.Access, 1)}
-}
-
-// A router calls send with the connection for a key, and learns from the request that send returns.
-type router func(key string, send func(*Conn) *history.Op) *history.Op
-
-// routeAsStockClient repeats a step until the load ends. It has a plain connection to each node, and
-// sends each key where it was last redirected, until that fails.
-func (a *actor) routeAsStockClient(step func(router)) {
-	const patience = 2 * time.Second
-	conns, routes := make(map[string]*Conn), make(map[string]string)
-	via := func(key string, send func(*Conn) *history.Op) *history.Op {
-		tag, _, _ := strings.Cut(key, "}")
-		if addrs := a.cfg.Addrs(); routes[tag] == "" && len(addrs) > 0 {
-			routes[tag] = addrs[a.random.IntN(len(addrs))]
-		}
-		addr := routes[tag]
-		if conns[addr] == nil {
-			conn, err := a.connect(a.dial, addr)
-			if err != nil {
-				delete(routes, tag)
-				return a.unsent()
-			}
-			conns[addr] = conn
-		}
-		_ = conns[addr].SetDeadline(time.Now().Add(patience))
-		op := send(conns[addr])
-		if words := strings.Fields(op.Error); len(words) == 3 && words[0] == "MOVED" {
-			routes[tag] = words[2]
-		} else if op.Outcome == history.Abandoned {
-			delete(conns, addr)
-			delete(routes, tag)
-		}
-		return op
-	}
-	a.do = func(c Command) *history.Op {
-		return via(cmp.Or(c.route, c.keys[0].Key), func(conn *Conn) *history.Op { return conn.Do(c) })
-	}
-	for a.sleep(a.think()) {
-		step(via)
-	}
-	for _, conn := range conns {
-		conn.Close()
-	}
 }

@@ -17,23 +17,21 @@ import (
 	"github.com/brightgate/tutti/lab/history"
 )
 
-// Conn is a plain connection to one node, as a stock client would have: no deadlines on the
-// node's clock, no redirection and no retries. One goroutine may send while another receives.
+// Conn is a plain connection to a gateway or to one node: no deadlines on the node's clock, no redirection and
+// no retries. One goroutine may send while another receives.
 type Conn struct {
 	net.Conn
-	recorder   *Recorder
-	who        int
-	in         *bufio.Reader
-	viaGateway bool
+	recorder *Recorder
+	who      int
+	in       *bufio.Reader
+	// greeted is set while the reply to the greeting is yet to be read.
+	greeted bool
+	// viaGateway is set for a connection to a gateway, and prompt if a hang-up is sure to get there at once.
+	viaGateway, prompt bool
 	// brokeAt is when a reply first failed and the connection was closed, or zero.
 	brokeAt time.Duration
 	// unanswered has a key of each command that a gateway left without a reply.
 	unanswered []string
-
-	// watcher is nil until the first watched transaction.
-	watcher  *Conn
-	redial   func() (*Conn, error)
-	deadline time.Time
 }
 
 // FirstPlainClient is where the history's numbers for plain connections start.
@@ -45,9 +43,16 @@ type Sent struct {
 	op      *history.Op
 }
 
-// Connect opens a plain connection. A frozen node's kernel still accepts it.
+// Connect opens a connection to one node, which answers by itself or refuses. It names the cluster as the Go client
+// does, but does not wait for the reply, so it works on a frozen node too.
 func (r *Recorder) Connect(addr string) (*Conn, error) {
-	return r.connect(r.dialAtFirstTry, addr)
+	c, err := r.connect(r.dialAtFirstTry, addr)
+	if err != nil {
+		return nil, err
+	}
+	c.write(greeting(addr, r.name.String())...)
+	c.greeted = true
+	return c, nil
 }
 
 // dialAtFirstTry fails unless the connection is made within a second, which is when the kernel would try
@@ -76,13 +81,7 @@ func (r *Recorder) connect(dial dialer, addr string) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	redial := func() (*Conn, error) { return r.connect(dial, addr) }
-	return &Conn{Conn: conn, recorder: r, redial: redial, who: FirstPlainClient + int(r.counter.Add(1)), in: bufio.NewReader(conn)}, nil
-}
-
-// DeclineForwarding opens as the Go client does, so that the node answers by itself or refuses. It must come first.
-func (c *Conn) DeclineForwarding() error {
-	return errors.Join(c.call("TUTTI.CLUSTER"), c.call("TUTTI.CLOCK"))
+	return &Conn{Conn: conn, recorder: r, who: FirstPlainClient + int(r.counter.Add(1)), in: bufio.NewReader(conn)}, nil
 }
 
 // Send writes a command. It enters the history only through Receive, which must follow.
@@ -115,19 +114,23 @@ func (c *Conn) call(args ...string) error {
 	return err
 }
 
-func (c *Conn) write(args ...string) {
+func encode(args []string) []byte {
 	b := fmt.Appendf(nil, "*%d\r\n", len(args))
 	for _, arg := range args {
 		b = fmt.Appendf(b, "$%d\r\n%s\r\n", len(arg), arg)
 	}
-	if _, err := c.Write(b); err != nil {
+	return b
+}
+
+func (c *Conn) write(args ...string) {
+	if _, err := c.Write(encode(args)); err != nil {
 		c.Close() // so that the reply fails too
 	}
 }
 
 // reply returns values in the forms that client.Do does.
 func (c *Conn) reply() (any, error) {
-	reply, err := ReadReply(c.in)
+	reply, err := c.nextReply()
 	if err != nil {
 		// Or a late reply would be taken for the next one.
 		c.Close()
@@ -139,6 +142,21 @@ func (c *Conn) reply() (any, error) {
 		return nil, refusal
 	}
 	return reply, nil
+}
+
+// nextReply takes a refusal of the greeting, and a node's GOODBYE, for the end of the connection.
+func (c *Conn) nextReply() (any, error) {
+	if c.greeted {
+		c.greeted = false
+		if err := readGreeting(c.in); err != nil {
+			return nil, err
+		}
+	}
+	reply, err := ReadReply(c.in)
+	if refusal, _ := reply.(client.ServerError); refusal.Code() == "GOODBYE" && !c.viaGateway {
+		return nil, io.EOF
+	}
+	return reply, err
 }
 
 // ReadReply is deliberately not the Go client's parser, so that the two check each other.
@@ -170,88 +188,4 @@ func ReadReply(in *bufio.Reader) (any, error) {
 		values[i], err = ReadReply(in)
 	}
 	return values, err
-}
-
-// transact is the optimistic transaction of a stock client: it watches and reads the keys, then
-// sets them all and counts that, unless any has changed. It returns the last request that it recorded.
-func (c *Conn) transact(keys []string, counter string) *history.Op {
-	return c.transactAs("EXEC", func(plain Command) Command { return plain }, keys, counter)
-}
-
-// transactAs is transact with each queued command put in another form. A connection that may watch can write
-// nothing else, so the transaction takes a second one. The two fail together.
-func (c *Conn) transactAs(name string, form func(Command) Command, keys []string, counter string) *history.Op {
-	// Only a read shows where the row has moved, since WATCH is never redirected.
-	read := c.Do(Read(counter))
-	if !read.Answered() || c.openWatcher() != nil {
-		return read
-	}
-	w := c.watcher
-	op := w.transactWatched(name, form, keys, counter)
-	if w.brokeAt != 0 {
-		c.brokeAt, c.unanswered = cmp.Or(c.brokeAt, w.brokeAt), append(c.unanswered, w.unanswered...)
-		c.Close()
-	}
-	return op
-}
-
-func (c *Conn) openWatcher() error {
-	if c.watcher != nil {
-		return c.watcher.SetDeadline(c.deadline)
-	}
-	w, err := c.redial()
-	if err != nil {
-		return err
-	}
-	w.who, w.viaGateway = c.who, c.viaGateway
-	if err := errors.Join(w.SetDeadline(c.deadline), w.call("HELLO", "2", "SETNAME", "keeps-watch"), w.call("CLIENT", "SETINFO", "LIB-NAME", "workload")); err != nil {
-		w.Close()
-		return err
-	}
-	c.watcher = w
-	return nil
-}
-
-// SetDeadline also covers the transactions that follow.
-func (c *Conn) SetDeadline(at time.Time) error {
-	c.deadline = at
-	return c.Conn.SetDeadline(at)
-}
-
-// Close also closes the connection for transactions.
-func (c *Conn) Close() error {
-	if c.watcher != nil {
-		c.watcher.Close()
-	}
-	return c.Conn.Close()
-}
-
-func (c *Conn) transactWatched(name string, form func(Command) Command, keys []string, counter string) *history.Op {
-	watching := c.call(append([]string{"WATCH", counter}, keys...)...) == nil
-	read := c.Do(Read(keys...))
-	if !watching || !read.Answered() || c.call("MULTI") != nil {
-		_ = c.call("UNWATCH")
-		return read
-	}
-	value, count := c.recorder.Unique("tx"), add(counter, 1)
-	exec := Command{
-		name: name,
-		args: []string{"EXEC"},
-		keys: append(Swap(value, 0, Seats(read)...).keys, count.keys...),
-		read: func(op *history.Op, reply any) bool {
-			if reply == nil {
-				// WATCH may abort when nothing has changed, so this says nothing of the keys.
-				op.Outcome = history.NotApplied
-				return true
-			}
-			replies, _ := reply.([]any)
-			return len(replies) == len(op.Keys) && count.read(op, replies[len(keys)])
-		},
-	}
-	// A command that cannot be queued makes EXEC fail, which is recorded.
-	for _, key := range keys {
-		_ = c.call(form(set(history.Access{Key: key, Value: value})).args...)
-	}
-	_ = c.call(form(count).args...)
-	return c.Do(exec)
 }

@@ -39,30 +39,31 @@ func (a *actor) loiter(name string) {
 }
 
 // holdInTransaction gives keys one timer with a SET for each, between MULTI and EXEC.
-func (c *Conn) holdInTransaction(keys []string, ttl time.Duration) *history.Op {
+func (c *Conn) holdInTransaction(keys []string, ttl time.Duration) {
 	value := c.recorder.Unique("tx")
 	var commands []Command
 	for _, key := range keys {
 		commands = append(commands, set(history.Access{Key: key, Then: history.Set, Value: value, TTL: ttl}))
 	}
-	return c.atomically("EXEC", commands)
+	c.atomically("EXEC", commands)
 }
 
 // extendInTransaction gives whichever of the keys are present one new timer.
-func (c *Conn) extendInTransaction(keys []string, ttl time.Duration) *history.Op {
+func (c *Conn) extendInTransaction(keys []string, ttl time.Duration) {
 	var commands []Command
 	for _, key := range keys {
 		extend := history.Access{Key: key, Then: history.Expire, TTL: ttl}
 		commands = append(commands, single(extend, seeing(sawPresence), "PEXPIRE", key, milliseconds(ttl)))
 	}
-	return c.atomically("EXEC", commands)
+	c.atomically("EXEC", commands)
 }
 
-// atomically runs unconditional commands, no two of which answer for the same key, as one transaction.
-func (c *Conn) atomically(name string, commands []Command) *history.Op {
+// atomically runs commands, no two of which answer for the same key, as one transaction. Only a command that is alone
+// in it may be refused.
+func (c *Conn) atomically(name string, commands []Command) {
 	if c.call("MULTI") != nil {
 		c.Close()
-		return &history.Op{Outcome: history.Abandoned}
+		return
 	}
 	exec := Command{name: name, args: []string{"EXEC"}, read: func(op *history.Op, reply any) bool {
 		replies, _ := reply.([]any)
@@ -73,9 +74,10 @@ func (c *Conn) atomically(name string, commands []Command) *history.Op {
 		for i, command := range commands {
 			part := history.Op{Keys: keys[:len(command.keys)]}
 			keys = keys[len(command.keys):]
-			if !command.read(&part, replies[i]) || part.Outcome != history.Done {
+			if !command.read(&part, replies[i]) || part.Outcome != history.Done && len(commands) > 1 {
 				return false
 			}
+			op.Outcome = part.Outcome
 		}
 		return true
 	}}
@@ -84,5 +86,5 @@ func (c *Conn) atomically(name string, commands []Command) *history.Op {
 		_ = c.call(command.args...)
 		exec.keys = slices.Concat(exec.keys, command.keys)
 	}
-	return c.Do(exec)
+	c.Do(exec)
 }

@@ -3,7 +3,6 @@ package workload
 import (
 	"errors"
 	"math/rand/v2"
-	"net"
 	"strings"
 	"time"
 
@@ -27,13 +26,29 @@ func (l *Load) startGatewayCallers() {
 		if i%3 == 0 {
 			patience = 200 * time.Millisecond
 		}
-		a := &actor{Load: l, dial: new(net.Dialer).DialContext, random: random}
-		l.clients.Go(func() { a.callGateways(patience, a.callGateway) })
+		a := &actor{Load: l, random: random}
+		l.clients.Go(func() { a.callGateways(l.cfg.Gateways, patience, a.callGateway) })
 	}
 }
 
+// OwnGateway returns the address of a gateway in this process, which no fault stops. The stock clients use it.
+func (l *Load) OwnGateway() string { return l.gateway.Addrs()[0] }
+
 func (r *Recorder) connectGateway(addr string) (*Conn, error) {
-	conn, err := r.Connect(addr)
+	conn, err := r.connect(r.dialAtFirstTry, addr)
+	if err == nil {
+		conn.viaGateway, conn.prompt = true, true
+	}
+	return conn, err
+}
+
+// connectAny opens a connection to one of the gateways.
+func (a *actor) connectAny(gateways []string) (*Conn, error) {
+	addr := gateways[a.random.IntN(len(gateways))]
+	if !a.spoiled {
+		return a.connectGateway(addr)
+	}
+	conn, err := a.connect(a.cfg.DialRemote, addr)
 	if err == nil {
 		conn.viaGateway = true
 	}
@@ -51,10 +66,14 @@ func (a *actor) callGateway(conn *Conn) {
 	steps[a.random.IntN(len(steps))]()
 }
 
+func (a *actor) callOwnGateway(step func(*Conn)) {
+	a.callGateways([]string{a.OwnGateway()}, clientTimeout, step)
+}
+
 // callGateways repeats a step on one gateway until its connection fails, and then picks another.
-func (a *actor) callGateways(patience time.Duration, step func(*Conn)) {
+func (a *actor) callGateways(gateways []string, patience time.Duration, step func(*Conn)) {
 	for a.sleep(10 * time.Millisecond) {
-		conn, err := a.connectGateway(a.cfg.Gateways[a.random.IntN(len(a.cfg.Gateways))])
+		conn, err := a.connectAny(gateways)
 		if err != nil {
 			continue
 		}
@@ -87,13 +106,13 @@ func (a *actor) pipeline(conn *Conn) {
 }
 
 // gatewayError holds the failure of a command to what a gateway promises. It never redirects, and a
-// command whose connection has ended is as good as timed out a little later.
+// command whose hang-up has reached it is as good as timed out a little later.
 func (c *Conn) gatewayError(err error) error {
 	refusal, answered := errors.AsType[client.ServerError](err)
 	switch {
 	case err == nil:
 		return nil
-	case !answered:
+	case !answered && c.prompt:
 		time.Sleep(c.brokeAt + gatewaySettles - c.recorder.Now())
 		return errors.Join(client.ErrUnknown, err)
 	case refusal.Code() == "MOVED":

@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/redis/gateway"
 	"github.com/brightgate/tutti/lab/history"
 )
 
@@ -20,7 +21,7 @@ import (
 type Config struct {
 	// Addrs returns the nodes' addresses. It is called again, to find nodes that join.
 	Addrs func() []string
-	// Name is the cluster's. It may be left empty on loopback.
+	// Name is the cluster's.
 	Name string
 	// Ensembles is how many the cluster has.
 	Ensembles int
@@ -53,9 +54,6 @@ const (
 
 // address is the cluster's, as the Go client takes it.
 func (c Config) address() []string {
-	if c.Name == "" {
-		return c.Addrs()
-	}
 	return []string{c.Name + "@" + strings.Join(c.Addrs(), ",")}
 }
 
@@ -63,7 +61,7 @@ func (c Config) address() []string {
 //
 //   - fans, who race for a few seats, then confirm, release or abandon their holds;
 //   - tinkerers, who send every other command to a few keys;
-//   - stock clients, who do both over plain connections, and run transactions;
+//   - stock clients, who do both through a gateway of the load's own, and run transactions;
 //   - loiterers, who let holds of several seats run out, and watch how they end;
 //   - timekeepers, who read each of their holds the moment that it must be gone;
 //   - scripters, who do as fans and tinkerers do, but from Lua, by EVAL and EVALSHA;
@@ -92,10 +90,13 @@ type Load struct {
 	remoteProbes []string
 	// remote is the Go client of the remote clients, or nil.
 	remote *client.Client
+	// gateway is the stock clients'.
+	gateway *gateway.Gateway
 
-	ctx     context.Context
-	cancel  context.CancelFunc
-	clients sync.WaitGroup
+	ctx         context.Context
+	cancel      context.CancelFunc
+	stopGateway func() error
+	clients     sync.WaitGroup
 }
 
 // Start begins a load. The context bounds only the connecting.
@@ -108,6 +109,11 @@ func Start(ctx context.Context, cfg Config) (*Load, error) {
 	// Every load has its own keys, so that several can use one cluster.
 	run := fmt.Sprintf("%06x", rand.Uint32()>>8)
 	l := &Load{Recorder: r, cfg: cfg, seats: rows{name: "seats" + run}, others: rows{name: "keys" + run}}
+	if l.gateway, err = gateway.Start(gateway.Config{Addrs: cfg.address(), Listen: "127.0.0.1:0"}); err != nil {
+		r.Close()
+		return nil, err
+	}
+	l.stopGateway = sync.OnceValue(l.gateway.Stop)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	for who := 1; who <= fans+tinkerers+stockClients+loiterers; who++ {
 		a := l.newActor(who)
@@ -155,7 +161,7 @@ func (l *Load) startRemoteClients(ctx context.Context, run string) error {
 	l.remoteProbes = l.startProbes("remote"+run, maxRemoteProbes, remote, firstRemoteClient+remoteClients)
 	for i := range remoteClients {
 		who := firstRemoteClient + i
-		a := &actor{Load: l, dial: l.cfg.DialRemote, random: rand.New(rand.NewPCG(l.cfg.Seed, uint64(who)))}
+		a := &actor{Load: l, spoiled: true, random: rand.New(rand.NewPCG(l.cfg.Seed, uint64(who)))}
 		a.do = func(c Command) *history.Op { return l.doThrough(remote, who, c) }
 		switch i % 3 {
 		case 0:
@@ -173,6 +179,7 @@ func (l *Load) startRemoteClients(ctx context.Context, run string) error {
 func (l *Load) Stop() {
 	l.cancel()
 	l.clients.Wait()
+	_ = l.stopGateway()
 	if l.remote != nil {
 		_ = l.remote.Close()
 		l.remote = nil

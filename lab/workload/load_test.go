@@ -20,10 +20,10 @@ func TestTheRarerRequestsSucceedAndAreChecked(t *testing.T) {
 	const ensembles, enough = 4, 200
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 3, Ensembles: ensembles, Lease: 2 * time.Second})
 	ctx := devtest.Context(t)
-	load, err := Start(ctx, Config{Addrs: cluster.Addrs, Ensembles: ensembles, Lease: 2 * time.Second})
+	load, err := Start(ctx, Config{Name: cluster.Name(), Addrs: cluster.Addrs, Ensembles: ensembles, Lease: 2 * time.Second})
 	devtest.Must(t, err)
 	defer load.Close()
-	tooFew := awaitSuccesses(ctx, load, enough, "BITOP", "BITPOS", "EVALSHA", watchedScripts, mixedScripts)
+	tooFew := awaitSuccesses(ctx, load, enough, "BITOP", "BITPOS", "EVALSHA", checkedScript, mixedScripts)
 	devtest.Must(t, load.Audit(devtest.Context(t)).Err())
 	devtest.Must(t, tooFew)
 }
@@ -32,7 +32,7 @@ func TestHoldsEndOnTimeUnderLoad(t *testing.T) {
 	config := devcluster.Config{Nodes: 1, Ensembles: 2, Lease: 2 * time.Second}
 	cluster := devtest.Start(t, config)
 	ctx := devtest.Context(t)
-	load, err := Start(ctx, Config{Addrs: cluster.Addrs, Ensembles: config.Ensembles, Lease: config.Lease})
+	load, err := Start(ctx, Config{Name: cluster.Name(), Addrs: cluster.Addrs, Ensembles: config.Ensembles, Lease: config.Lease})
 	devtest.Must(t, err)
 	defer load.Close()
 	tooFew := devcluster.Until(ctx, 100*time.Millisecond, func() error {
@@ -49,7 +49,7 @@ func TestABackupUnderLoadHasWholeBasketsAndTrueSums(t *testing.T) {
 	config := devcluster.Config{Nodes: 3, Ensembles: 8, Lease: 2 * time.Second}
 	cluster := devtest.Start(t, config)
 	ctx := devtest.Context(t)
-	load, err := Start(ctx, Config{Addrs: cluster.Addrs, Ensembles: config.Ensembles, Lease: config.Lease, Baskets: true})
+	load, err := Start(ctx, Config{Name: cluster.Name(), Addrs: cluster.Addrs, Ensembles: config.Ensembles, Lease: config.Lease, Baskets: true})
 	devtest.Must(t, err)
 	defer load.Close()
 	defer load.Stop()
@@ -63,7 +63,7 @@ func TestABackupUnderLoadHasWholeBasketsAndTrueSums(t *testing.T) {
 	to := load.Now()
 	load.Stop()
 	restored := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 3, Backup: dir})
-	devtest.Must(t, load.ReadRestored(devtest.Context(t), restored.Addrs(), from, to))
+	devtest.Must(t, load.ReadRestored(devtest.Context(t), restored.Address(), from, to))
 	devtest.Must(t, load.Audit(devtest.Context(t)).Err())
 }
 

@@ -91,7 +91,7 @@ func (l *Load) startLockers(run string) {
 		a := &actor{Load: l, random: rand.New(rand.NewPCG(l.cfg.Seed, uint64(firstLocker+i)))}
 		work := func() { a.sleep(a.think() * time.Duration(1+a.random.IntN(40))) }
 		l.repeat(every(10*time.Millisecond), func() {
-			conn, err := l.connectGateway(l.cfg.Gateways[a.random.IntN(len(l.cfg.Gateways))])
+			conn, err := a.connectAny(l.cfg.Gateways)
 			if err != nil {
 				return
 			}

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"math/rand/v2"
-	"net"
 	"time"
 
 	"github.com/brightgate/tutti/client"
@@ -23,16 +22,16 @@ func (l *Load) startShoppers(run string) {
 		}
 	}
 	stock := l.newActor(firstShopper + 3)
-	l.clients.Go(func() { stock.routeAsStockClient(func(router) { stock.shopper(m, false).Shop() }) })
+	l.clients.Go(func() { stock.throughGateways([]string{l.OwnGateway()}, stock.shopper(m, false).Shop) })
 	for i := range min(len(l.cfg.Gateways), 2) {
 		a := l.newActor(firstShopper + 4 + i)
-		l.clients.Go(func() { a.throughGateways(a.shopper(m, true).Shop) })
+		l.clients.Go(func() { a.throughGateways(l.cfg.Gateways, a.shopper(m, true).Shop) })
 	}
 	l.clients.Go(func() { l.watch(m) })
 }
 
 func (l *Load) newActor(who int) *actor {
-	return &actor{Load: l, dial: new(net.Dialer).DialContext, random: rand.New(rand.NewPCG(l.cfg.Seed, uint64(who))),
+	return &actor{Load: l, random: rand.New(rand.NewPCG(l.cfg.Seed, uint64(who))),
 		do: func(c Command) *history.Op { return l.do(who, c) }}
 }
 
@@ -41,11 +40,11 @@ func (a *actor) shopper(m *Market, spans bool) *Shopper {
 }
 
 // throughGateways runs a client that turns to any gateway when its connection has failed, even between two sends of a request.
-func (a *actor) throughGateways(act func()) {
+func (a *actor) throughGateways(gateways []string, act func()) {
 	var conn *Conn
 	a.do = func(c Command) *history.Op {
 		if conn == nil || conn.brokeAt != 0 {
-			if conn, _ = a.connectGateway(a.cfg.Gateways[a.random.IntN(len(a.cfg.Gateways))]); conn == nil {
+			if conn, _ = a.connectAny(gateways); conn == nil {
 				return a.unsent()
 			}
 		}

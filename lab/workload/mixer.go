@@ -33,10 +33,10 @@ func (l *Load) startMixers(run string) {
 	}
 	a := l.newActor(firstMixer + 2)
 	l.clients.Go(func() {
-		a.routeAsStockClient(func(via router) {
+		a.callOwnGateway(func(conn *Conn) {
 			r := mixed.pick(a.random)
 			a.tinkerWith(r)
-			via(r.counter, func(conn *Conn) *history.Op { return a.transactInScripts(conn, r) })
+			a.transactInScripts(conn, r)
 		})
 	})
 }

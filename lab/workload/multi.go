@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/brightgate/tutti/client"
@@ -10,35 +11,58 @@ import (
 const (
 	firstTransactor = firstScripter + scriptersAndEditors
 	// These are what the history calls transactions with scripts.
-	watchedScripts, mixedScripts = "EXEC of scripts after WATCH", "EXEC of scripts and commands"
+	checkedScript, mixedScripts = "EXEC of a script that checks versions", "EXEC of scripts and commands"
+
+	// transactScript has the counter as its first key, and the new value as its first argument.
+	transactScript = `for i = 2, #KEYS do
+			if redis.call('CAS.GET', KEYS[i])[1][2] ~= tonumber(ARGV[i]) then return false end
+		end
+		for i = 2, #KEYS do redis.call('SET', KEYS[i], ARGV[1]) end
+		return redis.call('INCR', KEYS[1])`
 )
 
 // startTransactors adds a client that puts scripts between MULTI and EXEC, and with gateways another.
 func (l *Load) startTransactors() {
-	direct := l.newActor(firstTransactor)
+	steady := l.newActor(firstTransactor)
 	l.clients.Go(func() {
-		direct.routeAsStockClient(func(via router) {
-			r := l.others.pick(direct.random)
-			via(r.counter, func(conn *Conn) *history.Op { return direct.transactInScripts(conn, r) })
-		})
+		steady.callOwnGateway(func(conn *Conn) { steady.transactInScripts(conn, l.others.pick(steady.random)) })
 	})
 	if len(l.cfg.Gateways) == 0 {
 		return
 	}
 	caller := l.newActor(firstTransactor + 1)
 	l.clients.Go(func() {
-		caller.callGateways(clientTimeout, func(conn *Conn) { caller.transactInScripts(conn, l.others.pick(caller.random)) })
+		caller.callGateways(l.cfg.Gateways, clientTimeout, func(conn *Conn) { caller.transactInScripts(conn, l.others.pick(caller.random)) })
 	})
 }
 
-// transactInScripts returns the last request that it recorded.
-func (a *actor) transactInScripts(conn *Conn, r row) *history.Op {
-	if a.random.IntN(2) == 0 {
-		return conn.transactAs(watchedScripts, inScript, a.party(r), r.counter)
+// transact is an optimistic transaction: it reads the keys, then sets them all and counts that, unless any has changed.
+func (c *Conn) transact(keys []string, counter string) {
+	read := c.Do(Read(keys...))
+	if !read.Answered() {
+		return
 	}
-	// Only a read shows where the row has moved, since a transaction would just be aborted.
-	if read := conn.Do(Read(r.counter)); !read.Answered() {
-		return read
+	value, count := c.recorder.Unique("tx"), add(counter, 1)
+	args := []string{value}
+	for _, seat := range Seats(read) {
+		args = append(args, strconv.FormatUint(seat.Version, 10))
+	}
+	c.atomically(checkedScript, []Command{{
+		args: eval(transactScript, append([]string{counter}, keys...), args...),
+		keys: append(Swap(value, 0, Seats(read)...).keys, count.keys...),
+		read: func(op *history.Op, reply any) bool {
+			if reply == nil {
+				op.Outcome = history.Refused
+			}
+			return reply == nil || count.read(op, reply)
+		},
+	}})
+}
+
+func (a *actor) transactInScripts(conn *Conn, r row) {
+	if a.random.IntN(2) == 0 {
+		conn.transact(a.party(r), r.counter)
+		return
 	}
 	order := a.random.Perm(len(r.seats))
 	scripted, plain, regretted := r.seats[order[0]], r.seats[order[1]], r.seats[order[2]]
@@ -59,7 +83,7 @@ func (a *actor) transactInScripts(conn *Conn, r row) *history.Op {
 	// The first command has cached this script.
 	look := byDigest(inScript(single(history.Access{Key: regretted}, seeing(sawValue), "GET", regretted)))
 
-	return conn.atomically(mixedScripts, []Command{
+	conn.atomically(mixedScripts, []Command{
 		inScript(Put(scripted, a.Unique("lua"))), increment, count, regret, look, Put(plain, a.Unique("tx")),
 	})
 }

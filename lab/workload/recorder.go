@@ -17,6 +17,8 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/network/address"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/lab/history"
 )
 
@@ -27,6 +29,7 @@ const WellFormed = "replies are as documented"
 // and must be the only writer of the keys that it touches.
 type Recorder struct {
 	client *client.Client
+	name   meta.Name
 	began  time.Time
 	log    history.Log
 	// watched is what watches and backups have shown, in the form of reads. They are no requests, so only the check gets them.
@@ -47,11 +50,15 @@ const clientTimeout = 2 * time.Second
 
 // NewRecorder connects to a cluster. The history's clock starts now.
 func NewRecorder(ctx context.Context, addrs []string) (*Recorder, error) {
+	cluster, err := address.ParseCluster(addrs...)
+	if err != nil {
+		return nil, err
+	}
 	c, err := client.Dial(ctx, client.Options{Addrs: addrs, Timeout: clientTimeout})
 	if err != nil {
 		return nil, err
 	}
-	return &Recorder{client: c, began: time.Now(), replies: history.Verdict{Promise: WellFormed}}, nil
+	return &Recorder{client: c, name: cluster.Name, began: time.Now(), replies: history.Verdict{Promise: WellFormed}}, nil
 }
 
 // Redial goes on with the same history under the cluster's present name. No request may be under way.
@@ -59,7 +66,7 @@ func (r *Recorder) Redial(ctx context.Context, addrs []string) error {
 	fresh, err := NewRecorder(ctx, addrs)
 	if err == nil {
 		r.Close()
-		r.client = fresh.client
+		r.client, r.name = fresh.client, fresh.name
 	}
 	return err
 }

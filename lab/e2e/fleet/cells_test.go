@@ -28,7 +28,7 @@ func TestACellThatDiesWholeIsRecordedAsDown(t *testing.T) {
 	f := start(t, 10, 10)
 	f.must(f.WaitHealthy(f.ctx()))
 	cell := f.cellApart()
-	c, err := admin.NewClient([]string{except(f.Nodes(), cell...)[0].Addr}, auth.Client{})
+	c, err := admin.NewClient([]string{f.AddressOf(except(f.Nodes(), cell...)[0])}, auth.Client{})
 	f.must(err)
 	defer c.Close()
 	f.play(func() {

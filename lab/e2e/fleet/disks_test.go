@@ -66,30 +66,18 @@ func (f *fleet) forget(count int, empty bool) {
 	f.awaitMembers(f.Nodes()...)
 }
 
-// expectRefusals asks each node for a key, for several times as long as an election takes. A cut spares the client port,
-// so until a lease has passed, a node may rightly forward a stock client's read to a leader on the other side.
+// expectRefusals asks each node for a key, for several times as long as an election takes.
 func (f *fleet) expectRefusals(key string, nodes []*node) {
 	f.t.Helper()
 	for began := time.Now(); time.Since(began) < 8*lease; time.Sleep(50 * time.Millisecond) {
 		for _, n := range nodes {
-			f.expectRefusal(key, n, false)
-			if time.Since(began) > lease {
-				f.expectRefusal(key, n, true)
+			conn, err := f.Connect(n.Addr)
+			f.must(err)
+			op := conn.Do(workload.Read(key))
+			if conn.Close(); op.Answered() {
+				f.t.Fatalf("%s answered: %v", n, op)
 			}
 		}
-	}
-}
-
-func (f *fleet) expectRefusal(key string, n *node, mayForward bool) {
-	f.t.Helper()
-	conn, err := f.Connect(n.Addr)
-	f.must(err)
-	defer conn.Close()
-	if !mayForward {
-		_ = conn.DeclineForwarding() // A node that has not joined hangs up.
-	}
-	if op := conn.Do(workload.Read(key)); op.Answered() {
-		f.t.Fatalf("%s answered, with forwarding %v: %v", n, mayForward, op)
 	}
 }
 

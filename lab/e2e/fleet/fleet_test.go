@@ -64,7 +64,7 @@ func launchWith(t testing.TB, cfg devcluster.Config) *fleet {
 	cfg.Attach = func(n *node, cmd *exec.Cmd) error { return f.switchOf(n).Attach(cmd) }
 	f.Cluster = devtest.Start(t, cfg)
 	var err error
-	f.Load, err = workload.Start(f.ctx(), workload.Config{Addrs: f.Addrs, Ensembles: ensembles, Seed: 1})
+	f.Load, err = workload.Start(f.ctx(), workload.Config{Name: f.Name(), Addrs: f.Addrs, Ensembles: ensembles, Seed: 1})
 	f.must(err)
 	t.Cleanup(f.Load.Close)
 	t.Cleanup(f.Load.Stop)
@@ -107,7 +107,7 @@ func (f *fleet) play(scenario func()) (sale *onsale.Report) {
 // sell runs the on-sale, and calls selling once seats are being won.
 func (f *fleet) sell(selling func(), closing <-chan struct{}) (*onsale.Report, error) {
 	cfg := onsale.Defaults()
-	cfg.Connect, cfg.Stop = onsale.Tutti(client.Options{Addrs: f.Addrs()}), closing
+	cfg.Connect, cfg.Stop = onsale.Tutti(client.Options{Addrs: f.Address()}), closing
 	cfg.Fans, cfg.Hold = 0, 2*time.Second
 	cfg.Progress = func(_ time.Duration, last onsale.Summary) {
 		if last.Holds.Count > 0 {
@@ -218,7 +218,7 @@ func (f *fleet) refused(err error, says ...string) {
 
 func (f *fleet) status() (status *admin.Status) {
 	f.t.Helper()
-	c, err := admin.NewClient(f.Addrs(), auth.Client{})
+	c, err := admin.NewClient(f.Address(), auth.Client{})
 	f.must(err)
 	defer c.Close()
 	f.until(func() error {

@@ -32,7 +32,7 @@ func (f *fleet) sever(side ...*node) {
 
 // through runs an operator's command that is given the address of one node only.
 func (f *fleet) through(n *node, line string) (string, error) {
-	return f.Exec(f.ctx(), append(strings.Fields(line), "--addr", n.Addr)...)
+	return f.Exec(f.ctx(), append(strings.Fields(line), "--addr", f.AddressOf(n))...)
 }
 
 // awaitCaution waits until a text says that there is no majority. It must never suggest recovering.

@@ -34,7 +34,7 @@ func TestNodesThatANewRootNeverHeardOfStopAndChangeNothing(t *testing.T) {
 
 	f.startAll(survivor)
 	f.tutti("recover", "--lost", strings.Join(lost, ","), "--yes")
-	interrupted, err := admin.NewClient(f.Addrs(), auth.Client{})
+	interrupted, err := admin.NewClient(f.Address(), auth.Client{})
 	f.must(err)
 	defer interrupted.Close()
 	f.must(interrupted.RefoundRoot(f.ctx(), false))

@@ -31,7 +31,7 @@ func launchLarge(t testing.TB) *large {
 		l.keys = 4_000_000
 	}
 	var err error
-	l.client, err = client.Dial(l.ctx(), client.Options{Addrs: l.Addrs()})
+	l.client, err = client.Dial(l.ctx(), client.Options{Addrs: l.Address()})
 	l.must(err)
 	t.Cleanup(func() { l.client.Close() })
 	return l

@@ -292,7 +292,7 @@ func TestNoViewWaitsForADeafIncomingPeer(t *testing.T) {
 
 func TestALargeCopySurvivesInterruptions(t *testing.T) {
 	f := start(t, 5, 2)
-	c, err := client.Dial(f.ctx(), client.Options{Addrs: f.Addrs()})
+	c, err := client.Dial(f.ctx(), client.Options{Addrs: f.Address()})
 	f.must(err)
 	defer c.Close()
 	const posters = 200

@@ -67,7 +67,7 @@ func BenchmarkFailover(b *testing.B) {
 	for _, keys := range []int{200, 1_000_000} {
 		b.Run(fmt.Sprint("keys=", keys), func(b *testing.B) {
 			f := launch(b, 5, 1)
-			c, err := client.Dial(f.ctx(), client.Options{Addrs: f.Addrs()})
+			c, err := client.Dial(f.ctx(), client.Options{Addrs: f.Address()})
 			f.must(err)
 			defer c.Close()
 			for first := 0; first < keys; first += 200 {

@@ -149,11 +149,11 @@ func TestResumingIsNotCalledOffOnAStaleNodesWord(t *testing.T) {
 	others := except(f.Nodes(), peers...)
 	first, stale, away := peers[4], others[0], others[1]
 	f.cutOff(stale)
-	_, err := f.Exec(f.ctx(), "set", "--resume-after", "1s", "--addr", away.Addr)
+	_, err := f.Exec(f.ctx(), "set", "--resume-after", "1s", "--addr", f.AddressOf(away))
 	f.must(err)
 	away.Kill()
 	defer time.AfterFunc(3*time.Second, first.Kill).Stop()
-	_, err = f.Exec(f.ctx(), "set", "--resume-after", "0", "--addr", first.Addr+","+stale.Addr)
+	_, err = f.Exec(f.ctx(), "set", "--resume-after", "0", "--addr", f.AddressOf(first, stale))
 	if err == nil {
 		t.Errorf("the command succeeds, though %s has the setting on its disk", away)
 	}

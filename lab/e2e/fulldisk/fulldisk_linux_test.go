@@ -73,7 +73,7 @@ func startSized(t *testing.T, kind string, usualMiB, larger int) *cluster {
 	}
 	c := &cluster{Cluster: devtest.Start(t, devcluster.Config{Dir: dir, Nodes: nodes, Ensembles: *ensembles}), t: t}
 	var err error
-	c.client, err = client.Dial(devtest.Context(t), client.Options{Addrs: c.Addrs()})
+	c.client, err = client.Dial(devtest.Context(t), client.Options{Addrs: c.Address()})
 	must(t, err)
 	t.Cleanup(func() { c.client.Close() })
 

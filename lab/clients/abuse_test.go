@@ -24,25 +24,26 @@ import (
 // detector is left out because it multiplies memory. It and the next each hold over 10,000
 // of this process's descriptors, so they do not run in parallel.
 func TestAbuse(t *testing.T) {
-	abuse(t, devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Nodes()[0])
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second})
+	abuse(t, cluster.Nodes()[0], cluster.Address()[0])
 }
 
 func TestAbuseOfAGateway(t *testing.T) {
 	gateway, err := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).AddGateway(devtest.Context(t))
 	devtest.Must(t, err)
-	abuse(t, gateway)
+	abuse(t, gateway, gateway.Addr)
 }
 
-func abuse(t *testing.T, node *devcluster.Node) {
+func abuse(t *testing.T, node *devcluster.Node, addr string) {
 	const idle, hoarders, deaf, babblers = 10_000, 250, 100, 200
-	good, megabyte := dialRaw(t, node.Addr), strings.Repeat("v", 1<<20)
+	good, megabyte := dialRaw(t, addr), strings.Repeat("v", 1<<20)
 	mustServe(t, good, "SET", "big", megabyte)
 	mustServe(t, good, "SET", "small", megabyte[:128])
 	base := peakMegabytes(t, node)
 
 	var idlers []rawConn
 	for range idle {
-		c := dialRaw(t, node.Addr)
+		c := dialRaw(t, addr)
 		mustServe(t, c, "PING")
 		c.Write([]byte("*3\r\n$3\r\nSET\r\n$4\r\nhalf\r\n$4\r\nse"))
 		idlers = append(idlers, c)
@@ -51,7 +52,7 @@ func abuse(t *testing.T, node *devcluster.Node) {
 
 	var attackers sync.WaitGroup
 	attack := func(input []byte, then func(net.Conn)) {
-		c := dialRaw(t, node.Addr)
+		c := dialRaw(t, addr)
 		attackers.Go(func() {
 			c.SetWriteDeadline(time.Now().Add(5 * time.Second))
 			c.Write(input)
@@ -83,7 +84,7 @@ func abuse(t *testing.T, node *devcluster.Node) {
 	mustServe(t, good, "SET", "seat", "ann")
 	attackers.Wait()
 
-	mustServe(t, dialRaw(t, node.Addr), "SET", "seat", "bob")
+	mustServe(t, dialRaw(t, addr), "SET", "seat", "bob")
 	for _, c := range idlers[:100] {
 		c.Write([]byte("nt\r\n"))
 		if reply := c.reply(t); reply[0] != "+OK" {

@@ -10,50 +10,35 @@ import (
 	"github.com/redis/rueidis"
 )
 
-// buyerLibrary takes the steps of a watched purchase as its own documents show them. A step is one of these:
+// buyerLibrary takes the steps of a purchase as its own documents show them. A step is one of these:
 //
 //	open -          makes a new client at its defaults
 //	open name NAME  makes one with its option for the name of its connections
-//	open user USER  makes one with its options for a user and any password
 //	open careful -  makes one with the settings that docs/clients.md gives for sending each write once
 //	count - KEY     adds 4242 to the key
-//	nameByHand - -  sends CLIENT SETNAME keeps-watch as a command
 //	fill - KEY      sets the key to 0, 1 and so on up to 99, each padded to 1,000 digits, in one pipeline
-//	watch FAN KEY   begins the fan's transaction
-//	get FAN KEY     reads within it
+//	watch FAN KEY   begins the fan's transaction with WATCH
 //	buy FAN KEY     sets the key to the fan's name, and replies whether that applied
 //	browse - KEY    reads outside any transaction, as another caller of that client would
 type buyerLibrary struct {
 	name string
 	// start returns the way to take steps with a client of a kind, which is "plain" or "cluster".
 	start func(t testing.TB, addr, kind string) sender
-	// declarations lists the arguments of "open" with which it may watch. A library whose handshake has neither HELLO nor CLIENT SETINFO has none.
-	declarations [][]string
 }
 
-var (
-	byName, byUser = []string{"name", "keeps-watch"}, []string{"user", "default~keeps-watch"}
+var kinds = []string{"plain", "cluster"}
 
-	eitherWay = [][]string{byName, byUser}
-)
-
-var buyerLibraries = []buyerLibrary{
-	{"go-redis", startGoRedisBuyer, eitherWay},
-	{"rueidis", startRueidisBuyer, eitherWay},
-}
+var buyerLibraries = []buyerLibrary{{"go-redis", startGoRedisBuyer}, {"rueidis", startRueidisBuyer}}
 
 const fillWrites = 100
 
 func filler(i int) string { return fmt.Sprintf("%01000d", i) }
 
-func optionsIn(words []string) (name, user, password string) {
-	switch words[1] {
-	case "name":
-		return words[2], "", ""
-	case "user":
-		return "", words[2], "any"
+func nameIn(words []string) string {
+	if words[1] == "name" {
+		return words[2]
 	}
-	return "", "", ""
+	return ""
 }
 
 func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
@@ -61,8 +46,7 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 	transactions := map[string]*redis.Tx{}
 	return func(ctx context.Context, words ...string) (any, error) {
 		if words[0] == "open" {
-			name, user, password := optionsIn(words)
-			c = redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, ClientName: name, Username: user, Password: password, IsClusterMode: kind == "cluster",
+			c = redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, ClientName: nameIn(words), IsClusterMode: kind == "cluster",
 				MaxRetries: map[string]int{"careful": -1}[words[1]]})
 			opened := c
 			t.Cleanup(func() { opened.Close() })
@@ -84,8 +68,6 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 			return nil, <-began
 		case "count":
 			return c.IncrBy(ctx, key, 4242).Result()
-		case "nameByHand":
-			return nil, c.Do(ctx, "CLIENT", "SETNAME", "keeps-watch").Err()
 		case "fill":
 			p := c.Pipeline()
 			for i := range fillWrites {
@@ -93,8 +75,6 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 			}
 			_, err := p.Exec(ctx)
 			return nil, err
-		case "get":
-			return valueOrNil(tx.Get(ctx, key).Result())
 		case "buy":
 			if tx == nil {
 				return false, nil // Watch has not called the function.
@@ -119,8 +99,7 @@ func startRueidisBuyer(t testing.TB, addr, kind string) sender {
 	return func(ctx context.Context, words ...string) (any, error) {
 		if words[0] == "open" {
 			var err error
-			name, user, password := optionsIn(words)
-			c, err = rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ClientName: name, Username: user, Password: password, ForceSingleClient: kind == "plain"})
+			c, err = rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ClientName: nameIn(words), ForceSingleClient: kind == "plain"})
 			if err == nil {
 				t.Cleanup(c.Close)
 			}
@@ -141,10 +120,6 @@ func startRueidisBuyer(t testing.TB, addr, kind string) sender {
 				all = append(all, c.B().Set().Key(key).Value(filler(i)).Build())
 			}
 			return nil, c.DoMulti(ctx, all...)[0].Error()
-		case "nameByHand":
-			return nil, c.Do(ctx, c.B().ClientSetname().ConnectionName("keeps-watch").Build()).Error()
-		case "get":
-			return valueOrNil(own.Do(ctx, c.B().Get().Key(key).Build()).ToString())
 		case "buy":
 			err := own.DoMulti(ctx, c.B().Multi().Build(), c.B().Set().Key(key).Value(fan).Build(), c.B().Exec().Build())[2].Error()
 			return err == nil, err

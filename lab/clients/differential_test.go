@@ -15,40 +15,25 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
-	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
 var seeds = flag.Int("seeds", 20, "how many random sequences TestSameRepliesAsRedis sends")
 
-// TestSameRepliesAsRedis sends the same random pipelines to Tutti and to a real Redis cluster
+// TestSameRepliesAsRedis sends the same random pipelines to a gateway and to a real Redis cluster
 // of one node, and compares every reply, down to the text of errors.
 func TestSameRepliesAsRedis(t *testing.T) {
 	t.Parallel()
-	compareWithRedis(t, devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second}).Addrs()[0])
-}
-
-func TestSameRepliesAsRedisThroughAGateway(t *testing.T) {
-	t.Parallel()
-	compareWithRedis(t, startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 3})))
-}
-
-func compareWithRedis(t *testing.T, tuttiAddr string) {
-	redisAddr := startRedis(t)
+	tuttiAddr, redisAddr := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 3})), startRedis(t)
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			tutti, redis := dialRaw(t, tuttiAddr), dialRaw(t, redisAddr)
 			for _, c := range []rawConn{tutti, redis} {
 				c.do(t, "HELLO", strconv.Itoa(2+seed%2))
 			}
-			tuttiWatcher, redisWatcher := dialRaw(t, tuttiAddr), dialRaw(t, redisAddr)
-			for _, c := range []rawConn{tuttiWatcher, redisWatcher} {
-				c.do(t, "HELLO", strconv.Itoa(2+seed%2), "SETNAME", "keeps-watch")
-				c.do(t, "CLIENT", "SETINFO", "LIB-NAME", "differential")
-			}
 			g := newGenerator(seed)
 			var history [][]string
-			run := func(tutti, redis rawConn, pipeline ...[]string) {
+			run := func(pipeline ...[]string) {
 				history = append(history, pipeline...)
 				if i, problem := compare(t, tutti, redis, pipeline); i >= 0 {
 					end := len(history) - len(pipeline) + i + 1
@@ -56,13 +41,8 @@ func compareWithRedis(t *testing.T, tuttiAddr string) {
 				}
 			}
 			for len(history) < 3000 {
-				run(tutti, redis, g.pipeline()...)
-				run(tuttiWatcher, redisWatcher, append([]string{"WATCH"}, g.keys...))
-				// A BITFIELD that overflows ends a watch in Tutti, and not always in Redis.
-				if between := g.command(); between[0] != "BITFIELD" {
-					run(tutti, redis, between)
-				}
-				run(tuttiWatcher, redisWatcher, []string{"MULTI"}, g.command(), g.inScript(g.command()), []string{"EXEC"})
+				run(g.pipeline()...)
+				run([]string{"MULTI"}, g.command(), g.inScript(g.command()), []string{"EXEC"})
 			}
 			for _, c := range []rawConn{tutti, redis} {
 				c.do(t, "RESET")
@@ -178,14 +158,8 @@ type generator struct {
 
 func newGenerator(seed int) *generator {
 	g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}
-	// Deleting a key spoils a WATCH on absent keys of its class, which Redis does not do. So
-	// the keys come from different classes.
-	var classes table.Erasures
-	for i := 0; len(g.keys) < 4; i++ {
-		key := fmt.Sprintf("{%d}:%d", seed, i)
-		if used := classes.Of([]byte(key)); *used == 0 {
-			*used, g.keys = 1, append(g.keys, key)
-		}
+	for i := range 4 {
+		g.keys = append(g.keys, fmt.Sprintf("{%d}:%d", seed, i))
 	}
 	return g
 }

@@ -31,9 +31,9 @@ var callers = []caller{
 		t.Cleanup(func() { c.Close() })
 		return goRedisSender(c)
 	}},
-	{"go-redis cluster", func(t testing.TB, addr string) sender { return goRedisSender(newGoRedis(t, []string{addr}, false)) }},
+	{"go-redis cluster", func(t testing.TB, addr string) sender { return goRedisSender(newGoRedis(t, addr)) }},
 	{"rueidis", func(t testing.TB, addr string) sender {
-		return rueidisSender(newRueidis(t, []string{addr}, false))
+		return rueidisSender(newRueidis(t, addr))
 	}},
 }
 
@@ -52,16 +52,7 @@ func goRedisSender(c redis.UniversalClient) sender {
 }
 
 func startGateway(t testing.TB, cluster *devcluster.Cluster) string {
-	gateway, err := cluster.AddGateway(devtest.Context(t))
-	devtest.Must(t, err)
-	return gateway.Addr
-}
-
-func TestGoLibrariesThroughAGateway(t *testing.T) {
-	t.Parallel()
-	addrs := []string{startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 3}))}
-	t.Run("go-redis", func(t *testing.T) { testGoRedis(t, newGoRedis(t, addrs, false)) })
-	t.Run("rueidis", func(t *testing.T) { testRueidis(t, newRueidis(t, addrs, false)) })
+	return devtest.Gateway(t, cluster).Addr
 }
 
 // counter is a client that counts in one key, and so can tell whether each write applied exactly once.
@@ -118,7 +109,7 @@ func newFailovers(t testing.TB, ensembles int) *failovers {
 	f.cluster = devtest.Start(t, devcluster.Config{Ensembles: ensembles, Attach: func(n *devcluster.Node, cmd *exec.Cmd) error {
 		return f.switchOf(n).Attach(cmd)
 	}})
-	direct, err := client.Dial(devtest.Context(t), client.Options{Addrs: f.cluster.Addrs()})
+	direct, err := client.Dial(devtest.Context(t), client.Options{Addrs: f.cluster.Address()})
 	devtest.Must(t, err)
 	t.Cleanup(func() { direct.Close() })
 	gateway := startGateway(t, f.cluster)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,10 +18,9 @@ import (
 // TestGoLibraries uses the libraries' own typed calls, with default options.
 func TestGoLibraries(t *testing.T) {
 	t.Parallel()
-	// A long lease keeps a busy machine from causing elections, which these calls do not retry.
-	cluster := devtest.Start(t, devcluster.Config{Nodes: 3, Lease: 2 * time.Second})
-	t.Run("go-redis", func(t *testing.T) { testGoRedis(t, newGoRedis(t, cluster.Addrs()[:1], false)) })
-	t.Run("rueidis", func(t *testing.T) { testRueidis(t, newRueidis(t, cluster.Addrs()[:1], false)) })
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 3}))
+	t.Run("go-redis", func(t *testing.T) { testGoRedis(t, newGoRedis(t, gateway)) })
+	t.Run("rueidis", func(t *testing.T) { testRueidis(t, newRueidis(t, gateway)) })
 }
 
 func testGoRedis(t *testing.T, c *redis.ClusterClient) {
@@ -49,38 +47,6 @@ func testGoRedis(t *testing.T, c *redis.ClusterClient) {
 	}))
 	if size := c.DBSize(ctx).Val(); size != keys || scanned.Load() != keys {
 		t.Errorf("DBSIZE counts %d keys and SCAN %d, of %d", size, scanned.Load(), keys)
-	}
-
-	// Unless WATCH works, racing increments are lost.
-	own := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Options().Addrs, ClientName: "keeps-watch"})
-	defer own.Close()
-	var commits atomic.Int64
-	var racers sync.WaitGroup
-	for range 8 {
-		racers.Go(func() {
-			for range 10 {
-				if err := own.Watch(ctx, incrementByHand(ctx), "count"); err == nil {
-					commits.Add(1)
-				} else if err != redis.TxFailedErr {
-					t.Error(err)
-				}
-			}
-		})
-	}
-	racers.Wait()
-	if count, err := c.Get(ctx, "count").Int64(); err != nil || count != commits.Load() {
-		t.Errorf("the count is %d (%v) after %d commits", count, err, commits.Load())
-	}
-}
-
-func incrementByHand(ctx context.Context) func(*redis.Tx) error {
-	return func(tx *redis.Tx) error {
-		n, err := tx.Get(ctx, "count").Int()
-		if err != nil && err != redis.Nil {
-			return err
-		}
-		_, err = tx.TxPipelined(ctx, func(p redis.Pipeliner) error { return p.Set(ctx, "count", n+1, 0).Err() })
-		return err
 	}
 }
 

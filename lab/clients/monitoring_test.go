@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -20,25 +21,37 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/redis/go-redis/v9"
 
+	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
-// keepAsking has a named client write one key, and read others, until the test ends.
+// keepAsking has a client write one key, and read others of its tag, until the test ends. It gives the nodes a name of its
+// own, which a gateway's callers cannot.
 func keepAsking(t *testing.T, c *devcluster.Cluster, name string, reads int, key func(i int) string) {
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{c.Node("n0").Addr}, ClientName: name})
+	router, err := client.Dial(devtest.Context(t), client.Options{Addrs: c.Address()})
+	devtest.Must(t, err)
+	t.Cleanup(func() { router.Close() })
+	nodes := map[string]*redis.Client{}
+	for _, n := range c.Nodes() {
+		nodes[n.Addr] = redis.NewClient(&redis.Options{Addr: c.AddressOf(n), Dialer: workload.Dial, ClientName: name})
+		t.Cleanup(func() { nodes[n.Addr].Close() })
+	}
 	var running sync.WaitGroup
-	t.Cleanup(func() { running.Wait(); client.Close() })
+	t.Cleanup(running.Wait)
 	running.Go(func() {
 		// What failed shows in the figures that the test waits for.
 		for ctx, i := t.Context(), 0; ctx.Err() == nil; i++ {
-			batch := client.Pipeline()
+			batch := cmp.Or(nodes[router.Leader(key(i))], nodes[c.Nodes()[0].Addr]).Pipeline()
 			batch.Set(ctx, key(i), "held", time.Hour)
-			for j := range reads {
-				batch.Get(ctx, key(i+j)+":other")
+			for range reads {
+				batch.Get(ctx, key(i)+":other")
 			}
-			_, _ = batch.Exec(ctx)
+			if _, err := batch.Exec(ctx); err != nil && err != redis.Nil {
+				_, _ = router.Get(ctx, key(i)) // That finds the leader.
+			}
 			time.Sleep(20 * time.Millisecond)
 		}
 	})

@@ -5,7 +5,6 @@ package clients
 import (
 	"context"
 	"fmt"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -30,62 +29,17 @@ type order struct {
 	version int64 // of its hold
 }
 
-// office takes one step of the hold pattern in docs/clients.md. For "hold" and "confirm", zero
-// means refused; a hold's result is its version.
-type office func(ctx context.Context, step string, o order) (int64, error)
-
-// library is a stock client. Tuned selects the settings of docs/clients.md over its defaults.
-type library struct {
-	name string
-	open func(t testing.TB, addrs []string, tuned bool) office
-}
-
-var libraries = []library{{"go-redis", openGoRedis}, {"rueidis", openRueidis}}
-
-const clientTimeout = 500 * time.Millisecond
-
-func newGoRedis(t testing.TB, addrs []string, tuned bool) *redis.ClusterClient {
-	options := &redis.ClusterOptions{Addrs: addrs}
-	if tuned {
-		options.DialTimeout, options.ReadTimeout, options.WriteTimeout = clientTimeout, clientTimeout, clientTimeout
-		options.MaxRedirects = 1
-	}
-	c := redis.NewClusterClient(options)
+func newGoRedis(t testing.TB, addrs ...string) *redis.ClusterClient {
+	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addrs})
 	t.Cleanup(func() { c.Close() })
 	return c
 }
 
-func openGoRedis(t testing.TB, addrs []string, tuned bool) office {
-	c := newGoRedis(t, addrs, tuned)
-	return sender(func(ctx context.Context, words ...string) (any, error) {
-		args := make([]any, len(words))
-		for i, word := range words {
-			args[i] = word
-		}
-		reply, err := c.Do(ctx, args...).Result()
-		if err == redis.Nil {
-			return nil, nil
-		}
-		if err != nil && tuned {
-			c.ReloadState(ctx)
-		}
-		return reply, err
-	}).step
-}
-
-func newRueidis(t testing.TB, addrs []string, tuned bool) rueidis.Client {
-	options := rueidis.ClientOption{InitAddress: addrs}
-	if tuned {
-		options.Dialer, options.ConnWriteTimeout = net.Dialer{Timeout: clientTimeout, KeepAlive: clientTimeout / 2}, clientTimeout
-	}
-	c, err := rueidis.NewClient(options)
+func newRueidis(t testing.TB, addrs ...string) rueidis.Client {
+	c, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: addrs})
 	devtest.Must(t, err)
 	t.Cleanup(c.Close)
 	return c
-}
-
-func openRueidis(t testing.TB, addrs []string, tuned bool) office {
-	return rueidisSender(newRueidis(t, addrs, tuned)).step
 }
 
 func rueidisSender(c rueidis.Client) sender {
@@ -101,6 +55,8 @@ func rueidisSender(c rueidis.Client) sender {
 // sender sends one command, whose first argument is a key. A null reply is not an error.
 type sender func(ctx context.Context, words ...string) (any, error)
 
+// step takes one step of the hold pattern in docs/clients.md. For "hold" and "confirm", zero means refused. A hold's
+// result is its version.
 func (send sender) step(ctx context.Context, step string, o order) (int64, error) {
 	switch step {
 	case "hold":

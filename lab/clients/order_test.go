@@ -10,18 +10,19 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-func TestAClusterClientsPipelineKeepsItsOrderWhileLeadersChange(t *testing.T) {
+func TestAPipelineKeepsItsOrderWhileLeadersChange(t *testing.T) {
 	t.Parallel()
 	shareOneSlot(t)
 	for _, library := range buyerLibraries {
-		if library.name != "phpredis" { // Its cluster client has no pipelines.
-			t.Run(library.name, func(t *testing.T) { testOrder(t, library) })
+		for _, kind := range kinds {
+			if library.name != "phpredis" || kind == "plain" { // Its cluster client has no pipelines.
+				t.Run(library.name+" "+kind, func(t *testing.T) { testOrder(t, newStall(t, library, kind)) })
+			}
 		}
 	}
 }
 
-func testOrder(t *testing.T, library buyerLibrary) {
-	s := newStall(t, library, clusterAtNodes)
+func testOrder(t *testing.T, s *stall) {
 	key := s.open()
 	s.must("browse", "-", key)
 	var mu sync.Mutex

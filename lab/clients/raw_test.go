@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 // rawConn speaks the protocol with no library in between.
@@ -21,7 +22,7 @@ type rawConn struct {
 func dialRaw(t *testing.T, addr string) rawConn {
 	t.Helper()
 	deadline, _ := devtest.Context(t).Deadline() // This may first wait for the test's turn on the machine.
-	c, err := net.Dial("tcp", addr)
+	c, err := workload.Dial(t.Context(), "tcp", addr)
 	devtest.Must(t, err)
 	t.Cleanup(func() { c.Close() })
 	c.SetDeadline(deadline)

@@ -14,8 +14,7 @@ import (
 )
 
 // TestLocksAndLimiters puts libraries that were written for Redis through their ordinary use: with a
-// cluster client on the nodes, and with a plain client and a cluster client on a gateway. The programs
-// that do so are in testdata.
+// plain client and a cluster client on a gateway. The programs that do so are in testdata.
 func TestLocksAndLimiters(t *testing.T) {
 	t.Parallel()
 	// A long lease keeps a busy machine from causing elections, which these programs do not retry.
@@ -29,7 +28,6 @@ func TestLocksAndLimiters(t *testing.T) {
 		{[]string{"node", "testdata/recipes.mjs"}, []string{"redlock 4", "redlock 5", "sesamecare redlock", "redis-semaphore", "rate-limiter-flexible"}},
 	}
 	for _, way := range []struct{ name, client, addr string }{
-		{"directly", "cluster", cluster.Addrs()[0]},
 		{"gateway", "plain", gateway},
 		{"gateway as a cluster", "cluster", gateway},
 	} {

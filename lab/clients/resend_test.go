@@ -34,10 +34,10 @@ var batchers = map[string]func(t *testing.T, addr, batch string, commands ...str
 		batchGoRedis(t, c, batch, commands)
 	},
 	"go-redis cluster": func(t *testing.T, addr, batch string, commands ...string) {
-		batchGoRedis(t, newGoRedis(t, []string{addr}, false), batch, commands)
+		batchGoRedis(t, newGoRedis(t, addr), batch, commands)
 	},
 	"rueidis": func(t *testing.T, addr, batch string, commands ...string) {
-		c := newRueidis(t, []string{addr}, false)
+		c := newRueidis(t, addr)
 		var all rueidis.Commands
 		for _, command := range commands {
 			words := strings.Fields(command)
@@ -97,7 +97,7 @@ func startStubs(t *testing.T, count int) []*stubNode {
 	state := stateOf(nodes, 1)
 	for i, n := range nodes {
 		n.routes = &meta.Routes{State: state, Leaders: []meta.Route{{Node: 1, Epoch: 1}}}
-		server := resp.NewServer(resp.Config{Backend: n, Embed: gateway.Embed})
+		server := resp.NewServer(resp.Config{Backend: n})
 		go server.Serve(listeners[i])
 		t.Cleanup(func() { server.Shutdown(context.Background()) })
 	}
@@ -169,12 +169,12 @@ func (n *stubNode) Submit(requests []*kv.Request) {
 	}
 }
 
-// wayTo returns the address of a node, or of a new gateway in front of it.
-func (n *stubNode) wayTo(t *testing.T, way string) string {
-	if way == "node" {
-		return n.addr
-	}
-	g, err := gateway.Start(gateway.Config{Addrs: []string{n.addr}, Listen: "127.0.0.1:0"})
+// address is the node's, with its cluster's name.
+func (n *stubNode) address() string { return n.Meta().Name().String() + "@" + n.addr }
+
+// gateway returns the address of a new gateway in front of the node.
+func (n *stubNode) gateway(t *testing.T) string {
+	g, err := gateway.Start(gateway.Config{Addrs: []string{n.address()}, Listen: "127.0.0.1:0"})
 	devtest.Must(t, err)
 	t.Cleanup(func() { g.Stop() })
 	return g.Addrs()[0]
@@ -202,57 +202,45 @@ func TestNoReplyMakesAStockClientRunAWriteAgain(t *testing.T) {
 			var running sync.WaitGroup
 			defer running.Wait()
 			for _, c := range cases {
-				for _, way := range []string{"node", "gateway"} {
-					running.Go(func() {
-						t.Run(c.name+" at a "+way, func(t *testing.T) {
-							n := startStubs(t, 1)[0]
-							n.with(func() {
-								n.fate = func(at int) kv.Outcome {
-									if at == sick {
-										return c.fate
-									}
-									return kv.Done
+				running.Go(func() {
+					t.Run(c.name, func(t *testing.T) {
+						n := startStubs(t, 1)[0]
+						n.with(func() {
+							n.fate = func(at int) kv.Outcome {
+								if at == sick {
+									return c.fate
 								}
-							})
-							addr, writes := n.wayTo(t, way), 0
-							// On a busy machine a gateway may run out of time before anything has applied.
-							for try := 0; try < 3 && writes == 0; try++ {
-								send(t, addr, c.batch, c.commands...)
-								n.with(func() { writes = n.writes })
-							}
-							if writes != 1 {
-								t.Errorf("%d writes applied, of one that was asked for", writes)
+								return kv.Done
 							}
 						})
+						addr, writes := n.gateway(t), 0
+						// On a busy machine a gateway may run out of time before anything has applied.
+						for try := 0; try < 3 && writes == 0; try++ {
+							send(t, addr, c.batch, c.commands...)
+							n.with(func() { writes = n.writes })
+						}
+						if writes != 1 {
+							t.Errorf("%d writes applied, of one that was asked for", writes)
+						}
 					})
-				}
+				})
 			}
 		})
 	}
 }
 
-func TestClusterClientsLeaveALeaderThatIsCutOff(t *testing.T)        { testLeaving(t, true) }
-func TestClusterClientsLeaveTheSmallerSideOfAPartition(t *testing.T) { testLeaving(t, false) }
-
-func testLeaving(t *testing.T, stranded bool) {
+func TestStockClientsAreServedByTheHeirOfALeaderThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	shareOneSlot(t)
 	for _, c := range callers {
-		// These are the clients that are listed for use without a gateway.
-		if !slices.Contains([]string{"go-redis cluster", "rueidis", "redis-py cluster", "ioredis cluster"}, c.name) {
-			continue
-		}
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			ctx, nodes := devtest.Context(t), startStubs(t, 2)
 			old, heir := nodes[0], nodes[1]
-			send := c.open(t, old.addr)
+			send := c.open(t, old.gateway(t))
 			_, err := send(ctx, "INCR", "k")
 			devtest.Must(t, err)
-			old.with(func() {
-				old.fate = func(int) kv.Outcome { return kv.NoQuorum }
-				old.routes = &meta.Routes{State: old.routes.State, Leaders: []meta.Route{{Node: old.id, Epoch: 1, Adrift: true}}, Stranded: stranded}
-			})
+			old.with(func() { old.fate = func(int) kv.Outcome { return kv.NoQuorum } })
 			heir.with(func() {
 				heir.routes = &meta.Routes{State: heir.routes.State, Leaders: []meta.Route{{Node: heir.id, Epoch: 2}}}
 			})
@@ -267,7 +255,7 @@ func testLeaving(t *testing.T, stranded bool) {
 // The reply to a write is lost with its connection. The library sends the write again, as it would to Redis.
 func TestKnownW7ALibrarySendsAWriteAgainWhenItsConnectionBreaks(t *testing.T) {
 	t.Parallel()
-	path := newBrittlePath(t, startStubs(t, 1)[0].addr)
+	path := newBrittlePath(t, startStubs(t, 1)[0].gateway(t))
 	path.fatal.Store(new(":4242\r\n"))
 	c := redis.NewClient(&redis.Options{Addr: path.addr})
 	defer c.Close()

@@ -5,31 +5,45 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
-// TestSale has every library race for the same seats through a freeze, a crash and a rebalance.
+// clientTimeout is shorter than a failover, so a client that has it leaves late copies of its writes.
+const clientTimeout = 500 * time.Millisecond
+
+// sellers take part in TestSale, beside the callers.
+var sellers = []caller{{"impatient go-redis", func(t testing.TB, addr string) sender {
+	c := redis.NewClient(&redis.Options{Addr: addr, DialTimeout: clientTimeout, ReadTimeout: clientTimeout, WriteTimeout: clientTimeout})
+	t.Cleanup(func() { c.Close() })
+	return goRedisSender(c)
+}}}
+
+// TestSale has every library race for the same seats at two gateways, through a freeze, a crash and a rebalance.
 // Each must go on selling while the faults last, and every seat must end up with its one buyer.
 func TestSale(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{})
-	s := &sale{t: t, owners: make(map[string]string), sold: make(map[string]int)}
+	gateways := []*devcluster.Node{devtest.Gateway(t, cluster), devtest.Gateway(t, cluster)}
+	s := &sale{t: t, libraries: slices.Concat(callers, sellers), owners: make(map[string]string), sold: make(map[string]int)}
 	ctx, stop := context.WithCancel(t.Context())
-	var sellers sync.WaitGroup
-	defer sellers.Wait()
+	var selling sync.WaitGroup
+	defer selling.Wait()
 	defer stop()
-	for _, l := range libraries {
-		for i := range 2 {
-			o := l.open(t, cluster.Addrs(), true)
-			sellers.Go(func() { s.sell(ctx, l.name, i, o) })
+	for _, l := range s.libraries {
+		for i, gateway := range gateways {
+			send := l.open(t, gateway.Addr)
+			selling.Go(func() { s.sell(ctx, l.name, i, send) })
 		}
 	}
 	s.awaitSales("at the start")
@@ -39,6 +53,10 @@ func TestSale(t *testing.T) {
 	s.awaitSales("with a node frozen")
 	frozen.Thaw()
 	devtest.Must(t, cluster.WaitHealthy(devtest.Context(t)))
+	gateways[0].Freeze()
+	time.Sleep(2 * clientTimeout)
+	s.awaitSales("with a gateway frozen")
+	gateways[0].Thaw()
 	killed.Kill()
 	s.awaitSales("with a node dead")
 	devtest.Must(t, killed.Start(devtest.Context(t)))
@@ -46,7 +64,7 @@ func TestSale(t *testing.T) {
 	s.awaitSales("after a rebalance")
 
 	s.closed.Store(true)
-	sellers.Wait()
+	selling.Wait()
 	s.audit(cluster)
 }
 
@@ -71,9 +89,10 @@ func rebalance(t *testing.T, cluster *devcluster.Cluster) {
 
 // sale is what the sellers have been told.
 type sale struct {
-	t      *testing.T
-	orders atomic.Int64
-	closed atomic.Bool
+	t         *testing.T
+	libraries []caller
+	orders    atomic.Int64
+	closed    atomic.Bool
 
 	mu      sync.Mutex
 	owners  map[string]string // the order that bought each seat
@@ -86,11 +105,11 @@ const ordersPerRow, seatsPerRow = 6, 8
 
 func seat(row int64, n int) string { return fmt.Sprintf("{row%d}:%d", row, n) }
 
-func (s *sale) sell(ctx context.Context, name string, seller int, do office) {
+func (s *sale) sell(ctx context.Context, name string, seller int, send sender) {
 	for ; !s.closed.Load(); time.Sleep(2 * time.Millisecond) {
 		n, first := s.orders.Add(1), rand.IntN(seatsPerRow-1)
-		o := order{id: fmt.Sprint(name, "-", seller, "-", n), seats: []string{seat(n/ordersPerRow, first), seat(n/ordersPerRow, first+1)}}
-		if err := s.attempt(ctx, name, do, o); err != nil {
+		o := order{id: fmt.Sprint(strings.ReplaceAll(name, " ", "-"), "-", seller, "-", n), seats: []string{seat(n/ordersPerRow, first), seat(n/ordersPerRow, first+1)}}
+		if err := s.attempt(ctx, name, send, o); err != nil {
 			if ctx.Err() == nil {
 				s.t.Errorf("%s: %v", o.id, err)
 			}
@@ -99,18 +118,18 @@ func (s *sale) sell(ctx context.Context, name string, seller int, do office) {
 	}
 }
 
-func (s *sale) attempt(ctx context.Context, name string, do office, o order) (err error) {
+func (s *sale) attempt(ctx context.Context, name string, send sender, o order) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, devtest.Patience)
 	defer cancel()
-	if o.version, err = do(ctx, "hold", o); err != nil {
+	if o.version, err = send.step(ctx, "hold", o); err != nil {
 		return err
 	}
 	if o.version != 0 && rand.IntN(4) == 0 {
-		_, err = do(ctx, "release", o)
+		_, err = send.step(ctx, "release", o)
 		return err
 	}
 	if o.version != 0 {
-		if confirmed, err := do(ctx, "confirm", o); confirmed == 0 {
+		if confirmed, err := send.step(ctx, "confirm", o); confirmed == 0 {
 			return fmt.Errorf("lost its hold (%v)", err)
 		}
 	}
@@ -141,7 +160,7 @@ func (s *sale) awaitSales(when string) {
 	before := tally()
 	devtest.Must(s.t, devcluster.Until(devtest.Context(s.t), 20*time.Millisecond, func() error {
 		now := tally()
-		for _, l := range libraries {
+		for _, l := range s.libraries {
 			if now[l.name] < before[l.name]+enough && !s.t.Failed() {
 				return fmt.Errorf("%s has stopped selling %s", l.name, when)
 			}
@@ -154,7 +173,7 @@ func (s *sale) awaitSales(when string) {
 // arrive after the hold has been refused or released.
 func (s *sale) audit(cluster *devcluster.Cluster) {
 	ctx := devtest.Context(s.t)
-	c, err := client.Dial(ctx, client.Options{Addrs: cluster.Addrs()})
+	c, err := client.Dial(ctx, client.Options{Addrs: cluster.Address()})
 	devtest.Must(s.t, err)
 	defer c.Close()
 	for row := range s.orders.Load()/ordersPerRow + 1 {

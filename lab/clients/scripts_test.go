@@ -33,7 +33,7 @@ func TestScriptsReplyAsInRedis(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second})
 	redisAddr := startRedis(t)
-	t.Run("node", func(t *testing.T) { compareScripts(t, cluster.Addrs()[0], redisAddr) })
+	t.Run("node", func(t *testing.T) { compareScripts(t, cluster.Address()[0], redisAddr) })
 	t.Run("gateway", func(t *testing.T) { compareScripts(t, startGateway(t, cluster), redisAddr) })
 }
 

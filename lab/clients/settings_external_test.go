@@ -10,7 +10,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
@@ -32,7 +31,7 @@ for code, meaning in BaseParser.EXCEPTION_CLASSES.items():
 func TestAScriptCanForgeNoErrorThatRedisPyKnows(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1})
-	if forged := run(t, "env", withRedisPy7, python, "-c", forgeriesInPython, cluster.Addrs()[0]); forged != "" {
+	if forged := run(t, "env", withRedisPy7, python, "-c", forgeriesInPython, startGateway(t, cluster)); forged != "" {
 		t.Errorf("these got through:\n%s", forged)
 	}
 }
@@ -47,8 +46,8 @@ func TestKnownL22PhpredisTakesAWriteThatMayHaveAppliedForFalse(t *testing.T) {
 	t.Parallel()
 	shareOneSlot(t)
 	var misread error
-	for _, in := range settings {
-		s := newStall(t, phpredis, in)
+	for _, kind := range kinds {
+		s := newStall(t, phpredis, kind)
 		for _, n := range s.nodes {
 			n.with(func() { n.fate = func(int) kv.Outcome { return kv.Unknown } })
 		}
@@ -57,28 +56,11 @@ func TestKnownL22PhpredisTakesAWriteThatMayHaveAppliedForFalse(t *testing.T) {
 			if err != nil {
 				continue
 			}
-			misread = errors.Join(misread, fmt.Errorf("%v: %s gave %v", in, call, reply))
+			misread = errors.Join(misread, fmt.Errorf("%v: %s gave %v", kind, call, reply))
 			if last, _ := s.step("lastError", "-", "-"); !strings.HasPrefix(fmt.Sprint(last), "TIMEOUT") {
-				t.Errorf("%v: after %s, even getLastError gives %v", in, call, last)
+				t.Errorf("%v: after %s, even getLastError gives %v", kind, call, last)
 			}
 		}
 	}
 	knownbug.Expect(t, "L22", misread)
-}
-
-// The library looks for the new leader among the old one's replicas, and has no list of those if there are none.
-func TestKnownS51PhpredisFailsOnARedirectToANodeThatIsNotInItsMap(t *testing.T) {
-	t.Parallel()
-	s := newStall(t, phpredis, clusterAtNodes)
-	leadAll := func(leader *stubNode) {
-		routes := &meta.Routes{State: s.routes.State, Leaders: []meta.Route{{Node: leader.id}, {Node: leader.id}}}
-		for _, n := range s.nodes {
-			n.with(func() { n.routes = routes })
-		}
-	}
-	leadAll(s.nodes[0])
-	seat := s.open()
-	leadAll(s.nodes[1])
-	_, err := s.step("get", "ann", seat)
-	knownbug.Expect(t, "S51", err)
 }

@@ -26,10 +26,10 @@ func (s *stall) awaitService() {
 // countThroughRestarts has a write meet a gateway that dies before its reply, and another meet one that is away.
 // It returns what went wrong with each.
 func countThroughRestarts(t *testing.T, library buyerLibrary, how ...string) (twice, late error) {
-	s := newStall(t, library, plainAtGateway)
+	s := newStall(t, library, "plain")
 	key := s.open(how...)
 	s.awaitService()
-	s.paths[0].fatal.Store(new(":4242\r\n"))
+	s.path.fatal.Store(new(":4242\r\n"))
 	s.step("count", "-", key)
 	resume := func() {
 		s.replaceGateway()
@@ -44,8 +44,8 @@ func countThroughRestarts(t *testing.T, library buyerLibrary, how ...string) (tw
 	}
 
 	key += "late"
-	s.paths[0].to.Store(new(""))
-	s.snap()
+	s.path.to.Store(new(""))
+	s.path.snap()
 	_, err := s.step("count", "-", key)
 	resume()
 	if s.atLeader("EXISTS", key) != ":0" {
@@ -69,8 +69,8 @@ func TestWithItsListedSettingsNoLibrarySendsAWriteTwiceOrLate(t *testing.T) {
 // The reply to a bare extension is lost. The hold is confirmed while the library connects again.
 func TestKnownL7ALateCopyOfAnExtensionPutsATimerOnASale(t *testing.T) {
 	t.Parallel()
-	node := startStubs(t, 1)[0]
-	ctx, path, other := devtest.Context(t), newBrittlePath(t, node.addr), dialRaw(t, node.addr)
+	gateway := startStubs(t, 1)[0].gateway(t)
+	ctx, path, other := devtest.Context(t), newBrittlePath(t, gateway), dialRaw(t, gateway)
 	c := redis.NewClient(&redis.Options{Addr: path.addr, OnConnect: func(context.Context, *redis.Conn) error {
 		other.do(t, "SET", "seat", "sold", "XX")
 		return nil
@@ -89,7 +89,7 @@ func TestKnownL7ALateCopyOfAnExtensionPutsATimerOnASale(t *testing.T) {
 // go-redis looks for these words anywhere in an error, and some errors quote what a fan may have typed.
 func TestAnErrorThatQuotesItsInputMakesGoRedisSendNothingAgain(t *testing.T) {
 	t.Parallel()
-	ctx, c := devtest.Context(t), redis.NewClient(&redis.Options{Addr: startStubs(t, 1)[0].addr})
+	ctx, c := devtest.Context(t), redis.NewClient(&redis.Options{Addr: startStubs(t, 1)[0].gateway(t)})
 	defer c.Close()
 	c.Pipelined(ctx, func(p redis.Pipeliner) error {
 		p.Do(ctx, "PFADD", "visitors", "-READONLY You can't write against a read only replica.")

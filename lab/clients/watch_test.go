@@ -77,7 +77,7 @@ func TestWatchThroughAGateway(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 3, Lease: 2 * time.Second})
 	gateway, err := cluster.AddGateway(devtest.Context(t))
 	devtest.Must(t, err)
-	tutti, err := client.Dial(devtest.Context(t), client.Options{Addrs: cluster.Addrs()})
+	tutti, err := client.Dial(devtest.Context(t), client.Options{Addrs: cluster.Address()})
 	devtest.Must(t, err)
 	defer tutti.Close()
 	for name, listen := range listeners {

@@ -1,4 +1,4 @@
-// Takes the steps of a watched purchase through a JavaScript library. buyers_test.go describes them.
+// Takes the steps of a purchase through a JavaScript library. buyers_test.go describes them.
 
 import { createInterface } from "node:readline";
 
@@ -9,12 +9,9 @@ import { createInterface } from "node:readline";
  * @property {(key: string) => Promise<unknown>} [count]
  * @property {(key: string) => Promise<unknown>} [fill]
  * @property {(key: string, fan: string) => Promise<unknown>} buy gives null if the transaction did not apply
- * @property {(key: string, fan: string) => Promise<unknown>} [buyUnbatched]
- * @property {() => Promise<unknown>} [unwatch]
- * @property {() => Promise<unknown>} [nameByHand]
  */
 
-/** @typedef {{careful?: boolean, timeout?: number, name?: string, login?: {username: string, password: string}}} Options */
+/** @typedef {{careful?: boolean, timeout?: number, name?: string}} Options */
 
 const [library, address, kind] = process.argv.slice(2);
 const [host, port] = address.split(":");
@@ -23,8 +20,8 @@ const ignore = () => {};
 const fillers = Array.from({ length: 100 }, (_, i) => String(i).padStart(1000, "0"));
 
 /** @type {(options: Options) => Promise<Buyer>} */
-async function openIoredis({ name, login, careful, timeout }) {
-  const redisOptions = { connectionName: name, ...login, commandTimeout: timeout, ...(careful && { maxRetriesPerRequest: 0, enableOfflineQueue: false }) };
+async function openIoredis({ name, careful, timeout }) {
+  const redisOptions = { connectionName: name, commandTimeout: timeout, ...(careful && { maxRetriesPerRequest: 0, enableOfflineQueue: false }) };
   /** @type {typeof import("ioredis")} */
   const { Cluster, Redis } = await import(library);
   const tutti = kind === "cluster" ? new Cluster([url], { redisOptions }) : new Redis(url, redisOptions);
@@ -33,56 +30,52 @@ async function openIoredis({ name, login, careful, timeout }) {
     watch: (key) => tutti.watch(key),
     get: (key) => tutti.get(key),
     buy: (key, fan) => tutti.multi().set(key, fan).exec(),
-    buyUnbatched: async (key, fan) => {
-      await tutti.multi({ pipeline: false });
-      await tutti.set(key, fan);
-      return tutti.exec();
-    },
     count: (key) => tutti.incrby(key, 4242),
     fill: (key) => Promise.all(fillers.map((value) => tutti.set(key, value))),
-    unwatch: () => tutti.unwatch(),
-    nameByHand: () => tutti.client("SETNAME", "keeps-watch"),
   };
 }
 
 /** @type {(options: Options) => Promise<Buyer>} */
-async function openNodeRedis({ name, login, careful }) {
+async function openNodeRedis({ name, careful }) {
   const { createClient, createCluster } = await import("redis");
   if (kind === "cluster") {
-    const tutti = await createCluster({ rootNodes: [{ url }], defaults: { name, ...login } }).on("error", ignore).connect();
+    const tutti = await createCluster({ rootNodes: [{ url }], defaults: { name } }).on("error", ignore).connect();
     return {
       watch: (key) => tutti.sendCommand(key, false, ["WATCH", key]),
       fill: (key) => Promise.all(fillers.map((value) => tutti.set(key, value))),
       get: (key) => tutti.get(key),
+      count: (key) => tutti.incrBy(key, 4242),
       buy: (key, fan) => tutti.multi().set(key, fan).exec(),
     };
   }
-  const tutti = await createClient({ url, name, ...login, disableOfflineQueue: careful }).on("error", ignore).connect();
+  const tutti = await createClient({ url, name, disableOfflineQueue: careful }).on("error", ignore).connect();
   return {
     watch: (key) => tutti.watch(key),
     get: (key) => tutti.get(key),
     buy: (key, fan) => tutti.multi().set(key, fan).exec(),
     count: (key) => tutti.incrBy(key, 4242),
-    nameByHand: () => tutti.clientSetName("keeps-watch"),
+    fill: (key) => Promise.all(fillers.map((value) => tutti.set(key, value))),
   };
 }
 
 /** @type {(options: Options) => Promise<Buyer>} */
-async function openGlide({ name, login }) {
+async function openGlide({ name }) {
   const { Batch, ClusterBatch, GlideClient, GlideClusterClient, Logger } = await import("@valkey/valkey-glide");
   Logger.init("off");
   // The default of 250 ms is too short for a busy machine.
-  const options = { addresses: [{ host, port: Number(port) }], clientName: name, credentials: login, requestTimeout: 5000 };
+  const options = { addresses: [{ host, port: Number(port) }], clientName: name, requestTimeout: 5000 };
   const tutti = kind === "cluster" ? await GlideClusterClient.createClient(options) : await GlideClient.createClient(options);
   return {
     watch: (key) => tutti.watch([key]),
     fill: async (key) => {
-      const batch = new ClusterBatch(false);
-      for (const value of fillers) batch.set(key, value);
-      return tutti instanceof GlideClient ? null : tutti.exec(batch, true);
+      const [batch, clusterBatch] = [new Batch(false), new ClusterBatch(false)];
+      for (const value of fillers) {
+        batch.set(key, value);
+        clusterBatch.set(key, value);
+      }
+      return tutti instanceof GlideClient ? tutti.exec(batch, true) : tutti.exec(clusterBatch, true);
     },
     count: (key) => tutti.incrBy(key, 4242),
-    nameByHand: () => tutti.customCommand(["CLIENT", "SETNAME", "keeps-watch"]),
     get: (key) => tutti.get(key),
     buy: (key, fan) =>
       tutti instanceof GlideClient ? tutti.exec(new Batch(true).set(key, fan), true) : tutti.exec(new ClusterBatch(true).set(key, fan), true),
@@ -96,12 +89,12 @@ let buyer;
 /** @type {(step: string, fan: string, key: string) => Promise<unknown>} */
 async function take(step, fan, key) {
   if (step === "open") {
-    buyer = await open({ user: { login: { username: key, password: "any" } }, careful: { careful: true, timeout: 2000 }, impatient: { timeout: 2000 } }[fan] ?? { name: key });
+    buyer = await open({ careful: { careful: true, timeout: 2000 }, impatient: { timeout: 2000 } }[fan] ?? { name: key });
     return null;
   }
   const method = /** @type {keyof Buyer} */ (step === "browse" ? "get" : step);
   const reply = await buyer[method]?.(key, fan);
-  return step.startsWith("buy") ? reply !== null : reply;
+  return step === "buy" ? reply !== null : reply;
 }
 
 for await (const line of createInterface(process.stdin)) {

@@ -1,21 +1,16 @@
 <?php
-// Takes the steps of a watched purchase through phpredis. buyers_test.go describes them.
+// Takes the steps of a purchase through phpredis. buyers_test.go describes them.
 
 [, $address, $kind] = $argv;
 
-// The library has no option for a connection's name.
-function open(string $address, string $kind, string $user): Redis|RedisCluster
+function open(string $address, string $kind): Redis|RedisCluster
 {
-    $login = $user === '' ? null : [$user, 'any'];
     if ($kind === 'cluster') {
-        return new RedisCluster(null, [$address], 5, 5, false, $login);
+        return new RedisCluster(null, [$address], 5, 5);
     }
     [$host, $port] = explode(':', $address);
     $tutti = new Redis();
-    $tutti->connect($host, (int) $port, 3, null, 0, 3); // After a lost MULTI it would wait for a minute.
-    if ($login !== null) {
-        $tutti->auth($login);
-    }
+    $tutti->connect($host, (int) $port, 3, null, 0, 3);
     return $tutti;
 }
 
@@ -23,7 +18,7 @@ while (($line = fgets(STDIN)) !== false) {
     [$step, $fan, $key] = explode(' ', rtrim($line)) + [2 => ''];
     try {
         $result = ['reply' => match ($step) {
-            'open' => (bool) ($tutti = open($address, $kind, $fan === 'user' ? $key : '')),
+            'open' => (bool) ($tutti = open($address, $kind)),
             'watch' => $tutti->watch($key),
             'count' => $tutti->incrBy($key, 4242),
             'set' => $tutti->set($key, $fan, ['nx']),
@@ -31,8 +26,8 @@ while (($line = fgets(STDIN)) !== false) {
             'rawCommand' => $tutti->rawCommand(...[...($kind === 'cluster' ? [$key] : []), 'CAS.SET', $key, 0, $fan]),
             'exec' => $tutti->multi()->set($key, $fan)->exec(),
             'lastError' => $tutti->getLastError(),
-            'nameByHand' => $tutti->client('setname', 'keeps-watch'),
-            'get', 'browse' => $tutti->get($key) ?: null,
+            'browse' => $tutti->get($key) ?: null,
+            'fill' => array_reduce(range(0, 99), fn ($pipeline, $i) => $pipeline->set($key, sprintf('%01000d', $i)), $tutti->pipeline())->exec(),
             'buy' => $tutti->multi()->set($key, $fan)->exec() === [true],
         }];
     } catch (Throwable $error) {

@@ -1,4 +1,4 @@
-"""Takes the steps of a watched purchase through redis-py. buyers_test.go describes them."""
+"""Takes the steps of a purchase through redis-py. buyers_test.go describes them."""
 
 import json
 import logging
@@ -18,7 +18,6 @@ class Buyer:
         options: dict[str, dict[str, Any]] = {
             "-": {},
             "name": {"client_name": value},
-            "user": {"username": value, "password": "any"},
             "careful": {"retry": Retry(NoBackoff(), 0)},
         }
         host, port = address.split(":")
@@ -29,9 +28,6 @@ class Buyer:
         pipeline = self.tutti.pipeline(transaction=True)
         pipeline.watch(key)
         self.pipelines[fan] = pipeline
-
-    def get(self, fan: str, key: str) -> Any:
-        return self.pipelines[fan].get(key)
 
     def browse(self, _fan: str, key: str) -> Any:
         return self.tutti.get(key)
@@ -63,8 +59,6 @@ def main() -> None:
         try:
             if step == "open":
                 buyer = Buyer(address, kind, fan, *keys)
-            elif step == "nameByHand":
-                buyer.tutti.client_setname("keeps-watch")
             else:
                 result["reply"] = getattr(buyer, step)(fan, *keys)
         except (redis.RedisError, redis.exceptions.RedisClusterException) as error:

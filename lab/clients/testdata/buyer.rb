@@ -1,4 +1,4 @@
-# Takes the steps of a watched purchase through redis-rb. buyers_test.go describes them.
+# Takes the steps of a purchase through redis-rb. buyers_test.go describes them.
 
 require "json"
 require "redis"
@@ -12,13 +12,12 @@ $stdin.each_line do |line|
   reply =
     case step
     when "open"
-      options = { "user" => { username: key, password: "any" }, "careful" => { reconnect_attempts: 0 } }.fetch(fan, { id: key })
+      options = { "careful" => { reconnect_attempts: 0 } }.fetch(fan, { id: key })
       tutti = kind == "cluster" ? Redis.new(cluster: [url], **options) : Redis.new(url: url, **options)
       nil
     when "watch" then tutti.watch(key)
     when "count" then tutti.incrby(key, 4242)
-    when "nameByHand" then tutti.call("CLIENT", "SETNAME", "keeps-watch")
-    when "get", "browse" then tutti.get(key)
+    when "browse" then tutti.get(key)
     when "fill" then tutti.pipelined { |pipeline| 100.times { |i| pipeline.set(key, format("%01000d", i)) } }
     when "buy" then tutti.multi { |transaction| transaction.set(key, fan) } == ["OK"]
     end

@@ -7,15 +7,17 @@ import { createClient, createCluster } from "redis";
 
 const [library, address, kind] = process.argv.slice(2);
 const url = `redis://${address}`;
+const ignore = () => {};
 let send;
 if (library === "ioredis") {
   const tutti = kind === "cluster" ? new Cluster([url]) : new Redis(url);
+  tutti.on("error", ignore);
   send = (words) => tutti.call(...words);
 } else if (kind === "cluster") {
-  const tutti = await createCluster({ rootNodes: [{ url }] }).connect();
+  const tutti = await createCluster({ rootNodes: [{ url }] }).on("error", ignore).connect();
   send = (words) => tutti.sendCommand(words[1], false, words);
 } else {
-  const tutti = await createClient({ url }).connect();
+  const tutti = await createClient({ url }).on("error", ignore).connect();
   send = (words) => tutti.sendCommand(words);
 }
 for await (const line of createInterface(process.stdin)) {

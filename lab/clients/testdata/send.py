@@ -13,5 +13,5 @@ tutti = client.from_url(f"redis://{address}", decode_responses=True)
 for line in sys.stdin:
     try:
         print(json.dumps({"reply": tutti.execute_command(*line.split())}), flush=True)
-    except redis.RedisError as error:
+    except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
         print(json.dumps({"error": str(error)}), flush=True)

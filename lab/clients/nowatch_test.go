@@ -1,0 +1,46 @@
+package clients
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/devtest"
+)
+
+// eachBuyer runs a subtest for each kind of client of each library. They mostly wait, so they run side by side.
+func eachBuyer(t *testing.T, test func(t *testing.T, library buyerLibrary, kind string)) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, library := range buyerLibraries {
+		for _, kind := range kinds {
+			running.Go(func() { t.Run(library.name+" "+kind, func(t *testing.T) { test(t, library, kind) }) })
+		}
+	}
+}
+
+// Two callers of one client want the same seat, and go on whatever they are told.
+func TestEveryLibrarysWatchIsRefusedAndItsTransactionDoesNotRun(t *testing.T) {
+	t.Parallel()
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4, Lease: 2 * time.Second}))
+	eachBuyer(t, func(t *testing.T, library buyerLibrary, kind string) {
+		ctx, send := devtest.Context(t), library.start(t, gateway, kind)
+		seat, fans := strings.ReplaceAll(t.Name(), " ", "-"), []string{"ann", "bob"}
+		_, err := send(ctx, "open", "-")
+		devtest.Must(t, err)
+		hasTransactions := library.name != "redis-py 4" || kind == "plain"
+		for _, fan := range fans {
+			if _, err := send(ctx, "watch", fan, seat); err == nil || hasTransactions && !strings.Contains(err.Error(), "CAS.SET") {
+				t.Errorf("WATCH must be refused with a remedy, and got %v", err)
+			}
+		}
+		if bought, _ := send(ctx, "buy", "ann", seat); bought == true {
+			t.Error("Ann was told that her transaction had run")
+		}
+		if owner := dialRaw(t, gateway).do(t, "GET", seat)[0]; owner != "$-1" {
+			t.Errorf("the seat belongs to %s", owner)
+		}
+	})
+}

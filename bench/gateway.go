@@ -6,6 +6,9 @@ import (
 	"net"
 	"time"
 
+	"github.com/redis/rueidis"
+
+	"github.com/brightgate/tutti/bench/stock"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/demo/onsale"
 	"github.com/brightgate/tutti/internal/network/auth"
@@ -13,20 +16,25 @@ import (
 
 // startGateway runs Tutti with one gateway in front, and sends rueidis through it. The gateway shares
 // the servers' cores unless it is given its own, and its CPU time counts as theirs.
-func (t *trial) startGateway(ctx context.Context) error {
+func (t *trial) startGateway(ctx context.Context, secure bool) error {
 	// The nodes have the start of the trial's ports.
 	addr := t.addr(3 * (devcluster.BlockNodes - 1))
-	err := t.startTutti(ctx, t.tutti, "", func(_ []string, connections int) connector {
-		return stockClient(auth.Client{})([]string{addr}, connections)
-	})
-	if err != nil {
+	if err := t.startTutti(ctx, t.tutti, secure); err != nil {
 		return err
+	}
+	t.cluster.connect = func(connections int) connector {
+		return stock.Rueidis(rueidis.ClientOption{InitAddress: []string{addr}, Password: t.cluster.login.Password}, connections, stock.CAS)
+	}
+	argv := []string{"gateway", "--addr", t.cluster.dev.Address()[0], "--listen", addr}
+	if secure {
+		authority, _ := auth.ClientFiles(t.cluster.credentials, auth.Write)
+		argv = append(argv, "--ca", authority)
 	}
 	cpus := t.serverCPUs
 	if len(t.gatewayCPUs) > 0 {
 		cpus = t.gatewayCPUs
 	}
-	if err := t.spawnOn(cpus, "gateway", t.tutti, "gateway", "--addr", t.addr(0), "--listen", addr); err != nil {
+	if err := t.spawnOn(cpus, "gateway", t.tutti, argv...); err != nil {
 		return err
 	}
 	t.cluster.gateway = t.cluster.pids[len(t.cluster.pids)-1]

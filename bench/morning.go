@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -128,9 +127,13 @@ func (t *trial) storeSeats(ctx context.Context, seats int) error {
 	return nil
 }
 
-// connectBots returns a stock client at an address of its own. Where there are users, it is one of its own too.
+// connectBots returns a stock client at an address of its own, with a gateway on the load's cores. Where there are users, it is one of its own too.
 func (t *trial) connectBots(ctx context.Context) (connector, error) {
-	o := rueidis.ClientOption{InitAddress: t.cluster.dev.Addrs(), Dialer: net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}}
+	gateway, err := t.cluster.dev.AddGateway(ctx)
+	if err != nil {
+		return nil, err
+	}
+	o := rueidis.ClientOption{InitAddress: []string{gateway.Addr}, Dialer: net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}}
 	if t.cluster.credentials != "" {
 		o.Username, o.Password = "bots", fmt.Sprintf("%016x", rand.Uint64())
 		file := filepath.Join(t.data, "bots.password")
@@ -141,10 +144,6 @@ func (t *trial) connectBots(ctx context.Context) (connector, error) {
 		if err != nil {
 			return nil, err
 		}
-		authority, _ := auth.ClientFiles(t.cluster.credentials, auth.Write)
-		if o.TLSConfig, err = auth.ClientTLS(authority); err != nil {
-			return nil, err
-		}
 	}
 	return stock.Rueidis(o, 0, stock.CAS), nil
 }
@@ -152,7 +151,7 @@ func (t *trial) connectBots(ctx context.Context) (connector, error) {
 // openSale runs tutti bench on fresh keys. In a process of its own, its set-up and audit delay no other sale's generator.
 func (t *trial) openSale(ctx context.Context, at time.Time, length time.Duration, flags ...string) (*onsale.Report, error) {
 	wait.For(ctx, time.Until(at)-saleSetUp)
-	sale := exec.CommandContext(ctx, t.tutti, "bench", "--json", "--addr", strings.Join(t.cluster.dev.Addrs(), ","),
+	sale := exec.CommandContext(ctx, t.tutti, "bench", "--json", "--addr", t.cluster.dev.Address()[0],
 		"--start-at", fmt.Sprint(at.Unix()), "--duration", length.String(), "--seats", fmt.Sprint(saleSeats))
 	sale.Args = append(sale.Args, flags...)
 	// With a thread for every core each, the generators kept each other waiting for 10 ms and more.

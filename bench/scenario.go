@@ -18,7 +18,7 @@ type scenario struct {
 }
 
 var (
-	everyStore = []string{"tutti", "tutti-rueidis", "etcd", "valkey", "valkey-majority"}
+	everyStore = []string{"tutti", "tutti-gateway", "etcd", "valkey", "valkey-majority"}
 	tuttiAlone = []string{"tutti"}
 )
 
@@ -28,7 +28,7 @@ var scenarios = []scenario{
 	{"latency", "the on-sale's mix at 20,000 requests a second, beside the floor", append([]string{"floor"}, everyStore...),
 		single(func(t *trial) onsale.Config { return t.open(20_000, 20*time.Second) })},
 	{"onset", "how slowly the machine itself takes up a sudden load", []string{"floor"}, measureOnset},
-	{"quiet", "what a gateway adds to a hold, at 5,000 requests a second", []string{"tutti-rueidis", "tutti-gateway"}, quiet},
+	{"quiet", "what a gateway adds to a hold, at 5,000 requests a second", []string{"tutti", "tutti-gateway"}, quiet},
 	{"peak-mix", "closed loop, 25 reads to a write", everyStore,
 		single(func(t *trial) onsale.Config { return t.closed(25, 1) })},
 	{"peak-reads", "closed loop, 200 reads to a write, for the CPU cost of a read", everyStore,
@@ -36,7 +36,7 @@ var scenarios = []scenario{
 	{"peak-writes", "closed loop, writes that nearly all win", everyStore,
 		single(func(t *trial) onsale.Config { return winning(t.closed(0, 1)) })},
 	{"sweep", "latency against load, doubling until the system falls behind", everyStore, sweep},
-	{"unpipelined", "5,000 fans, each request on a connection of its own", []string{"tutti", "tutti-rueidis", "valkey"}, unpipelined},
+	{"unpipelined", "5,000 fans, each request on a connection of its own", []string{"tutti", "tutti-gateway", "valkey"}, unpipelined},
 	{"crowd", "the same with 10,000 fans, through a gateway and on Valkey", []string{"tutti-gateway", "valkey"}, crowd},
 	{"values", "the peak with values of 16 B to 16 KiB", everyStore, values},
 	{"stampede", "other rows' latency while one row is asked for as fast as it will go", tuttiAlone, stampede},

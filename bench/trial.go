@@ -16,7 +16,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 )
 
-var systemNames = []string{"tutti", "tutti-rueidis", "tutti-gateway", "tutti-tls", "tutti-rueidis-tls", "baseline", "etcd", "valkey", "valkey-majority", "floor"}
+var systemNames = []string{"tutti", "tutti-gateway", "tutti-tls", "tutti-gateway-tls", "baseline", "etcd", "valkey", "valkey-majority", "floor"}
 
 // connector opens a store for one worker.
 type connector = func(context.Context) (onsale.Store, error)
@@ -29,6 +29,8 @@ type cluster struct {
 	// dev is set for Tutti, and credentials is the directory that it uses, if any.
 	dev         *devcluster.Cluster
 	credentials string
+	// login may write there.
+	login auth.Client
 	// restart, for Tutti, kills a node, starts it again and waits until it has caught up.
 	restart func(context.Context) error
 	// moves, for Tutti, returns how many leaderships its nodes have gained since they started.
@@ -70,18 +72,12 @@ func (t *trial) hold(ctx context.Context, s scenario) (err error) {
 	starting, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	switch t.system {
-	case "tutti":
-		err = t.startTutti(starting, t.tutti, "", goClient(auth.Client{}))
-	case "tutti-tls":
-		err = t.startSecureTutti(starting, goClient)
-	case "tutti-rueidis-tls":
-		err = t.startSecureTutti(starting, stockClient)
-	case "tutti-rueidis":
-		err = t.startTutti(starting, t.tutti, "", stockClient(auth.Client{}))
-	case "tutti-gateway":
-		err = t.startGateway(starting)
+	case "tutti", "tutti-tls":
+		err = t.startTutti(starting, t.tutti, t.system == "tutti-tls")
+	case "tutti-gateway", "tutti-gateway-tls":
+		err = t.startGateway(starting, t.system == "tutti-gateway-tls")
 	case "baseline":
-		err = t.startTutti(starting, t.baseline, "", goClient(auth.Client{}))
+		err = t.startTutti(starting, t.baseline, false)
 	case "etcd":
 		err = t.startEtcd(starting)
 	case "valkey":

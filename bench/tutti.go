@@ -13,9 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/redis/rueidis"
-
-	"github.com/brightgate/tutti/bench/stock"
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/demo/onsale"
@@ -39,10 +36,20 @@ func buildTutti(ctx context.Context, dir string) (string, error) {
 	return binary, nil
 }
 
-// startTutti runs five nodes with 4,096 ensembles, at default settings.
-func (t *trial) startTutti(ctx context.Context, binary, credentials string, connect func(addrs []string, connections int) connector) error {
+// startTutti runs five nodes with 4,096 ensembles, at default settings. If it is secure, there are TLS and passwords.
+func (t *trial) startTutti(ctx context.Context, binary string, secure bool) (err error) {
 	if binary == "" {
 		return errors.New("-baseline must name a binary")
+	}
+	var credentials string
+	if secure {
+		credentials = filepath.Join(t.data, "credentials")
+		if err := auth.Generate(credentials, []string{"127.0.0.1"}, time.Hour); err != nil {
+			return err
+		}
+		if t.cluster.login, err = auth.LoadClient(auth.ClientFiles(credentials, auth.Write)); err != nil {
+			return err
+		}
 	}
 	var serveArgs []string
 	if t.scenario == "waits" {
@@ -65,7 +72,9 @@ func (t *trial) startTutti(ctx context.Context, binary, credentials string, conn
 	for _, n := range c.Nodes() {
 		t.cluster.pids = append(t.cluster.pids, n.PID())
 	}
-	t.cluster.connect = func(connections int) connector { return connect(c.Addrs(), connections) }
+	t.cluster.connect = func(connections int) connector {
+		return onsale.Tutti(client.Options{Addrs: c.Address(), Connections: connections, TLS: t.cluster.login.TLS, Password: t.cluster.login.Password})
+	}
 	if credentials == "" {
 		t.cluster.moves = func(ctx context.Context) (moves, error) { return countMoves(ctx, c.Nodes()) }
 	}
@@ -119,30 +128,4 @@ func countMoves(ctx context.Context, nodes []*devcluster.Node) (total moves, err
 		total.handovers += handovers
 	}
 	return total, nil
-}
-
-// startSecureTutti uses TLS between all parties, and passwords.
-func (t *trial) startSecureTutti(ctx context.Context, library func(auth.Client) func([]string, int) connector) error {
-	dir := filepath.Join(t.data, "credentials")
-	if err := auth.Generate(dir, []string{"127.0.0.1"}, time.Hour); err != nil {
-		return err
-	}
-	credentials, err := auth.LoadClient(auth.ClientFiles(dir, auth.Write))
-	if err != nil {
-		return err
-	}
-	return t.startTutti(ctx, t.tutti, dir, library(credentials))
-}
-
-func goClient(credentials auth.Client) func([]string, int) connector {
-	return func(addrs []string, connections int) connector {
-		return onsale.Tutti(client.Options{Addrs: addrs, Connections: connections, TLS: credentials.TLS, Password: credentials.Password})
-	}
-}
-
-func stockClient(credentials auth.Client) func([]string, int) connector {
-	return func(addrs []string, connections int) connector {
-		o := rueidis.ClientOption{InitAddress: addrs, TLSConfig: credentials.TLS, Password: credentials.Password}
-		return stock.Rueidis(o, connections, stock.CAS)
-	}
 }

@@ -41,7 +41,7 @@ func waits(ctx context.Context, t *trial) error {
 	var gateway string
 	for i := range waitGateways {
 		gateway = t.addr(3*(devcluster.BlockNodes-1) - i)
-		if err := t.spawnOn(t.serverCPUs, fmt.Sprint("gateway", i), t.tutti, "gateway", "--addr", t.addr(0), "--listen", gateway); err != nil {
+		if err := t.spawnOn(t.serverCPUs, fmt.Sprint("gateway", i), t.tutti, "gateway", "--addr", t.cluster.dev.Address()[0], "--listen", gateway); err != nil {
 			return err
 		}
 		h, err := t.startHelper(t.loadCPUs, waitersRole, gateway, strconv.Itoa(i*each), strconv.Itoa(each))
@@ -71,7 +71,7 @@ func waits(ctx context.Context, t *trial) error {
 	if err != nil {
 		return err
 	}
-	c, err := client.Dial(ctx, client.Options{Addrs: []string{t.addr(0)}})
+	c, err := client.Dial(ctx, client.Options{Addrs: t.cluster.dev.Address()})
 	if err != nil {
 		return err
 	}

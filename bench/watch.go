@@ -177,11 +177,11 @@ func watchHall(ctx context.Context, t *trial) error {
 		return err
 	}
 	defer t.loadCPUs.pinSelf()
-	audience, err := t.startHelper(audienceCPUs, audienceRole, t.addr(0), acksFile)
+	audience, err := t.startHelper(audienceCPUs, audienceRole, t.cluster.dev.Address()[0], acksFile)
 	if err != nil {
 		return err
 	}
-	c, err := client.Dial(ctx, client.Options{Addrs: []string{t.addr(0)}})
+	c, err := client.Dial(ctx, client.Options{Addrs: t.cluster.dev.Address()})
 	if err != nil {
 		return err
 	}

@@ -30,8 +30,9 @@ func narrowConn(p *Proc) net.Conn {
 	}
 	if login.password != "" {
 		need(wrap(c).call("AUTH", login.password) == "OK", "%s refused a login", p)
-		c.SetDeadline(time.Time{})
 	}
+	need(wrap(c).greet(p), "%s refused a greeting", p)
+	c.SetDeadline(time.Time{})
 	return c
 }
 

@@ -6,6 +6,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,7 @@ type dialogue struct {
 func (c dialogue) says(want, f string, a ...any) bool {
 	command := fmt.Sprintf(f, a...)
 	x := ask(0, c.Proc, strings.Fields(command)...)
-	for t := now(); codeOf(x) == "NOTAPPLIED" && now()-t < 5000*ms; nap(20, 50) {
+	for t := now(); slices.Contains([]string{"NOTAPPLIED", "TRYAGAIN", "CLUSTERDOWN"}, codeOf(x)) && now()-t < 5000*ms; nap(20, 50) {
 		x = ask(0, c.Proc, strings.Fields(command)...)
 	}
 	start, open := strings.CutSuffix(want, "...")

@@ -2,7 +2,7 @@
 
 package main
 
-// The clients that send a group's requests: a plain RESP client, to the nodes or to a gateway, and the Go client.
+// The clients that send a group's requests: a plain RESP client, to a gateway or with the cluster's name to the nodes, and the Go client.
 
 import (
 	"bufio"
@@ -74,7 +74,7 @@ func slotOf(tag string) int {
 func keyOf(tag string, i int) string { return "{" + tag + "}" + string(rune('a'+i)) }
 
 func (m Micro) args(tag string) []string {
-	name := map[string]string{"get": "MGET", "casget": "CAS.GET", "casset": "CAS.SET", "casdel": "CAS.DEL", "wait": "CAS.WAIT", "keepttl": "MSETEX", "guard": "WATCH"}[m.Op]
+	name := map[string]string{"get": "MGET", "casget": "CAS.GET", "casset": "CAS.SET", "casdel": "CAS.DEL", "wait": "CAS.WAIT", "keepttl": "MSETEX"}[m.Op]
 	if name == "" {
 		name = strings.ToUpper(m.Op)
 	}
@@ -165,7 +165,7 @@ func (o *Op) scriptArgs(tag string, bySHA bool) []string {
 	return a
 }
 
-// answer fills in a request's replies, of which a guard has none.
+// answer fills in a request's replies.
 func (o *Op) answer(x any) {
 	if o.Out, o.R = OK, nil; o.Via == "" {
 		o.R = []Res{o.M[0].result(x)}
@@ -176,9 +176,7 @@ func (o *Op) answer(x any) {
 	}
 	list, _ := x.([]any)
 	for _, m := range o.M {
-		if m.Op == "guard" {
-			o.R = append(o.R, Res{})
-		} else if len(list) == 0 {
+		if len(list) == 0 {
 			o.R = append(o.R, m.result(respErr("too few replies")))
 		} else {
 			o.R, list = append(o.R, m.result(list[0])), list[1:]
@@ -188,11 +186,11 @@ func (o *Op) answer(x any) {
 
 // record adds a request to its group's history, and to the record of answers.
 func (o *Op) record(g *Group, from int64, patience time.Duration) {
-	a := &Answer{Who: o.Who, At: o.At, What: o.Via, Call: o.Call, From: from, Ret: o.Ret, Patience: int64(patience), Write: o.writes(), Ordinary: true, Null: o.Err == "null"}
+	a := &Answer{Who: o.Who, At: o.At, What: o.Via, Call: o.Call, From: from, Ret: o.Ret, Patience: int64(patience), Write: o.writes(), Ordinary: true}
 	if a.What == "" {
 		a.What = o.M[0].Op
 	}
-	if o.Out != OK && o.Err != "null" && o.Err != "asked" {
+	if o.Out != OK && o.Err != "asked" {
 		a.Code = o.Err
 	}
 	size := 0
@@ -248,6 +246,14 @@ func dialer(from string, proxied bool) func(context.Context, string, string) (ne
 }
 func wrap(c net.Conn) *conn { return &conn{Conn: c, r: bufio.NewReader(c)} }
 func dialFrom(from, addr string, proxied bool) *conn {
+	c := dialNameless(from, addr, proxied)
+	if c != nil && !c.greet(procAt(addr)) {
+		c.Close()
+		return nil
+	}
+	return c
+}
+func dialNameless(from, addr string, proxied bool) *conn {
 	c, err := dialer(from, proxied)(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil
@@ -328,12 +334,6 @@ func (c *conn) call(args ...string) any {
 	return c.callWithin(10*time.Second, args)
 }
 
-// declare opens the connection as one that may watch, and reports whether that worked.
-func (c *conn) declare(patience time.Duration) bool {
-	out, err := c.do(patience, []string{"HELLO", pick("2", "2", "3"), "SETNAME", "keeps-watch"}, []string{"CLIENT", "SETINFO", "LIB-NAME", "audit"})
-	return err == nil && codeOf(out[0]) == ""
-}
-
 func (c *conn) callWithin(patience time.Duration, args []string) any {
 	out, err := c.do(patience, args)
 	if err != nil {
@@ -363,9 +363,6 @@ type plain struct {
 	patience time.Duration
 	conns    map[string]*conn
 	route    map[int]string
-	// watches is set for a client whose connections may watch, and write nothing else. It is another's twin.
-	watches bool
-	twin    *plain
 }
 
 func newPlain(c *Cluster, who string, patience time.Duration) *plain {
@@ -388,11 +385,7 @@ func (w *plain) connect(tag string) (c *conn, addr string) {
 			return nil, addr
 		}
 		w.conns[addr] = c
-		if w.watches && !c.declare(w.patience) {
-			w.hangUp(tag, addr)
-			return nil, addr
-		}
-		if !w.watches && rand.IntN(3) == 0 {
+		if rand.IntN(3) == 0 {
 			if out, err := c.do(w.patience, []string{"HELLO", "3"}); err != nil || codeOf(out[0]) != "" {
 				w.hangUp(tag, addr)
 				return nil, addr
@@ -408,17 +401,7 @@ func (w *plain) hangUp(tag, addr string) {
 	delete(w.route, w.routeOf(tag))
 }
 
-// watcher returns the client for watched transactions. It shares the routes, since WATCH is never redirected.
-func (w *plain) watcher() *plain {
-	if w.twin == nil {
-		w.twin = &plain{c: w.c, who: w.who, proxied: w.proxied, from: w.from, patience: w.patience, conns: map[string]*conn{}, route: w.route, watches: true}
-	}
-	return w.twin
-}
 func (w *plain) close() {
-	if w.twin != nil {
-		w.twin.close()
-	}
 	for _, c := range w.conns {
 		c.Close()
 	}
@@ -426,7 +409,7 @@ func (w *plain) close() {
 func (w *plain) learn(tag string, reply any) {
 	if e, ok := reply.(respErr); ok && w.who == "direct" && e.code() == "MOVED" {
 		w.route[w.routeOf(tag)] = strings.Fields(string(e))[2]
-	} else if ok && w.who == "direct" && (e.code() == "CLUSTERDOWN" || e.code() == "NOTAPPLIED") {
+	} else if ok && w.who == "direct" && slices.Contains([]string{"CLUSTERDOWN", "TRYAGAIN", "NOTAPPLIED", "GOODBYE"}, e.code()) {
 		delete(w.route, w.routeOf(tag))
 	}
 }
@@ -447,38 +430,19 @@ func (w *plain) do(g *Group, via string, m ...Micro) (o *Op) {
 }
 
 func (w *plain) once(g *Group, via string, m []Micro) *Op {
-	if m[0].Op == "guard" {
-		w = w.watcher()
-	}
 	c, addr := w.connect(g.tag)
 	o := &Op{Who: w.who, At: w.at(addr), Via: via, M: m, Out: No}
 	if c == nil {
 		return o
 	}
-	body, patience := m, w.patience
-	if m[0].Op == "guard" { // WATCH, read the versions, and only then send the transaction
-		if reply := c.callWithin(patience, m[0].args(g.tag)); reply != "OK" {
-			w.hangUp(g.tag, addr)
-			w.learn(g.tag, reply)
-			return o
-		}
-		read := w.once(g, "", []Micro{{Op: "casget", K: m[0].K}})
-		if read.Out != OK {
-			if w.conns[addr] != nil {
-				w.hangUp(g.tag, addr)
-			}
-			return o
-		}
-		body = m[1:]
-		o.M = append([]Micro{{Op: "guard", K: m[0].K, Ver: read.R[0].Vers}}, body...)
-		nap(0, 20)
-	} else if m[0].Op == "wait" {
+	patience := w.patience
+	if m[0].Op == "wait" {
 		patience += d(int(m[0].PX))
 	}
 	cmds := [][]string{m[0].args(g.tag)}
 	if via == "exec" {
 		cmds = [][]string{{"MULTI"}}
-		for _, x := range body {
+		for _, x := range m {
 			cmds = append(cmds, x.args(g.tag))
 		}
 		cmds = append(cmds, []string{"EXEC"})
@@ -504,8 +468,8 @@ func (w *plain) once(g *Group, via string, m []Micro) *Op {
 	case err != nil:
 		o.Out, o.Err = Open, failureCode(err)
 		// On loopback the hang-up behind a small request arrives at once. The verdict takes this back if packets were being dropped.
-		if !w.proxied && len(encode(cmds...)) < 30000 && (w.who == "gateway" || o.Err == "gaveup") {
-			o.Out, o.Settled = HungUp, o.Ret+2*ms+1500*ms*b2i(w.who == "gateway")
+		if !w.proxied && len(encode(cmds...)) < 30000 && w.who == "gateway" {
+			o.Out, o.Settled = HungUp, o.Ret+2*ms+1500*ms
 		}
 	case m[0].Op == "rename" && strings.HasPrefix(string(e), "ERR no such key"):
 		o.answer(int64(0))
@@ -514,8 +478,6 @@ func (w *plain) once(g *Group, via string, m []Micro) *Op {
 	case refused:
 		if o.Err = e.code(); o.Err == "TIMEOUT" {
 			o.Out = Final
-		} else if m[0].Op == "guard" && slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOTAPPLIED"}, o.Err) {
-			broken("P5", "EXEC after WATCH was answered %q by %s", e, o.At)
 		} else if o.Err == "ERR" {
 			logf("%s answered %.150q to %v", o.At, e, o.M)
 		}
@@ -527,8 +489,6 @@ func (w *plain) once(g *Group, via string, m []Micro) *Op {
 		if o.Err == "NOSCRIPT" {
 			c.loaded = false
 		}
-	case via == "exec" && last == nil:
-		o.Err = "null"
 	default:
 		o.answer(last)
 	}

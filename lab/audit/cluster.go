@@ -52,6 +52,7 @@ type link struct {
 
 // Proc is a node or a gateway. Each runs with a group id of its own, by which nftables knows its packets.
 type Proc struct {
+	cluster         *Cluster
 	name, dir, host string
 	port, gid       int
 	args, env       []string
@@ -72,7 +73,7 @@ type Proc struct {
 }
 
 type Cluster struct {
-	nameAt        string // the cluster's name and an @, or empty
+	name          string // under mu; empty until a command has printed it
 	dir, host     string // the host is that of the nodes, if it is not 127.0.0.1
 	nodes, gates  []*Proc
 	ens, base     int
@@ -86,10 +87,14 @@ var (
 	procs   = map[string]*Proc{} // by address
 )
 
-func nameAt(addr string) string {
+func procAt(addr string) *Proc {
 	procsMu.Lock()
 	defer procsMu.Unlock()
-	if p := procs[addr]; p != nil {
+	return procs[addr]
+}
+
+func nameAt(addr string) string {
+	if p := procAt(addr); p != nil {
 		return p.name
 	}
 	return addr
@@ -101,7 +106,7 @@ func (p *Proc) runtimeDir() string { return filepath.Join(p.dir, "../../run", p.
 func (p *Proc) logPath() string    { return outPath(fmt.Sprintf("%s-%d.log", p.name, p.port)) }
 
 func (c *Cluster) newProc(name string, port int) *Proc {
-	p := &Proc{name: name, host: "127.0.0.1", dir: filepath.Join(c.dir, name, "data"), port: port, gid: port}
+	p := &Proc{cluster: c, name: name, host: "127.0.0.1", dir: filepath.Join(c.dir, name, "data"), port: port, gid: port}
 	if c.host != "" && name[0] == 'n' {
 		p.host = c.host
 	}
@@ -134,9 +139,6 @@ func (c *Cluster) addGateway(flags ...string) *Proc {
 	c.gates = append(c.gates, p)
 	return p
 }
-
-// address puts the cluster's name, if a story has noted it, before some of its nodes.
-func (c *Cluster) address(nodes []string) string { return c.nameAt + strings.Join(nodes, ",") }
 
 func (c *Cluster) addrs() (a []string) {
 	c.mu.Lock()
@@ -324,6 +326,7 @@ var operatorFlags []string
 
 // tutti runs the command line, and returns what it printed and its exit status, which is -1 if time ran out.
 func tutti(limit time.Duration, args ...string) (string, int) {
+	args, printed := withName(args)
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	if !slices.Contains([]string{"serve", "gateway", "certs"}, args[0]) {
@@ -331,11 +334,13 @@ func tutti(limit time.Duration, args ...string) (string, int) {
 	}
 	cmd := exec.CommandContext(ctx, *bin, args...)
 	out, _ := cmd.CombinedOutput()
+	printed(string(out))
 	return strings.TrimSpace(string(out)), cmd.ProcessState.ExitCode()
 }
 
 // launch starts the command line, and does not wait for it. The function that it returns ends it.
 func launch(args ...string) (stop func()) {
+	args, _ = withName(args)
 	cmd := exec.Command(*bin, append(args, operatorFlags...)...)
 	must(cmd.Start())
 	return sync.OnceFunc(func() { cmd.Process.Kill(); cmd.Wait() })
@@ -344,7 +349,7 @@ func launch(args ...string) (stop func()) {
 func (c *Cluster) cli(limit time.Duration, args ...string) (string, int) {
 	a := c.addrs()
 	rand.Shuffle(len(a), func(i, j int) { a[i], a[j] = a[j], a[i] })
-	return tutti(limit, append(args, "--addr", c.address(a))...)
+	return tutti(limit, append(args, "--addr", strings.Join(a, ","))...)
 }
 
 func sh(f string, a ...any) {

@@ -27,7 +27,7 @@ func contract(c *Cluster) {
 	for t := now(); codeOf(dial(c.gates[0].addr()).call("SET", "ready", "1", "PX", "1")) != "" && now()-t < 10000*ms; {
 		time.Sleep(d(50))
 	}
-	for _, f := range []func(*Cluster, goClient){scanning, timers, refusals, deadlines, hangUps, shortStalls, lostWatch, doors, directories} {
+	for _, f := range []func(*Cluster, goClient){scanning, timers, refusals, deadlines, shortStalls, refusedWatch, doors, directories} {
 		f(c, w)
 		c.cli(patience, "status", "--healthy", "--wait", "30s")
 	}
@@ -155,30 +155,6 @@ func deadlines(c *Cluster, w goClient) {
 	expect("P34", codeOf(x) != "" && v == "1", "a deadline of an earlier run got %v, and the counter is %v", x, v)
 }
 
-// hangUps sends a write to a paused leader, hangs up, and reads on another connection.
-func hangUps(c *Cluster, w goClient) {
-	for i := range 20 {
-		key := fmt.Sprint("hangup", i)
-		p := leaderOf(c, w, key)
-		writer, reader := dial(p.addr()), dial(p.addr())
-		writer.call("PING")
-		reader.call("PING")
-		freeze(p)
-		time.Sleep(d(5))
-		writer.send(time.Second, []string{"SET", key, "1"})
-		writer.Close()
-		reader.send(5*time.Second, []string{"GET", key})
-		time.Sleep(d(20 + i*3))
-		thaw(p)
-		first, err := reader.read()
-		time.Sleep(d(30))
-		if later, err2 := w.insist("GET", key); err == nil && err2 == nil && codeOf(first) == "" {
-			expect("P33", first == later, "after its sender hung up, a write was read as %v and then as %v", first, later)
-		}
-		reader.Close()
-	}
-}
-
 func shortStalls(c *Cluster, w goClient) {
 	for _, n := range c.nodes {
 		before, t := c.total("tutti_elections_total"), now()
@@ -192,9 +168,9 @@ func shortStalls(c *Cluster, w goClient) {
 	}
 }
 
-// lostWatch needs ioredis, which .ci/install-clients installs. It follows the advice of the refusal that
-// it would get at its defaults, and its gateway restarts between WATCH and EXEC.
-func lostWatch(c *Cluster, w goClient) {
+// refusedWatch needs ioredis, which .ci/install-clients installs. It has the name with which release 0.4.0 let it watch,
+// and goes on whatever its WATCH is told.
+func refusedWatch(c *Cluster, w goClient) {
 	modules, _ := filepath.Abs(filepath.Join(*root, "lab/clients/testdata/node_modules/ioredis"))
 	if _, err := os.Stat(modules); err != nil {
 		logf("no ioredis, so P42 is not checked")
@@ -202,26 +178,20 @@ func lostWatch(c *Cluster, w goClient) {
 	}
 	g := c.gates[1]
 	cmd := exec.Command("timeout", "30", "node", "-e", `const r = new (require(process.argv[1]))(+process.argv[2], {connectionName: 'keeps-watch', password: process.argv[3]}); r.on('error', () => {});
-		(async () => { await r.watch('seat'); console.log(await r.get('seat')); await new Promise(go => process.stdin.once('data', go));
+		(async () => { console.log(await r.watch('seat').catch(() => 'refused')); await new Promise(go => process.stdin.once('data', go));
 		console.log(await r.multi().set('seat', 'ann').exec() ? 'applied' : 'refused'); process.exit() })().catch(() => { console.log('refused'); process.exit() })`, modules, itoa(g.port), login.password)
 	in, _ := cmd.StdinPipe()
 	pipe, _ := cmd.StdoutPipe()
 	must(cmd.Start())
 	defer cmd.Wait()
 	lines := bufio.NewScanner(pipe)
-	if lines.Scan(); lines.Text() != "null" {
-		problem("ioredis said %q", lines.Text())
-		return
-	}
-	term(g)
-	start(g)
-	bob, _ := w.insist("SET", "seat", "bob", "NX")
-	time.Sleep(time.Second)
+	lines.Scan()
+	expect("P42", lines.Text() == "refused", "the WATCH of ioredis got %q", lines.Text())
+	w.insist("SET", "seat", "bob", "NX")
 	in.Write([]byte("go\n"))
 	lines.Scan()
-	if checked("P42", "transactions of ioredis across a reconnection", 1); bob == "OK" && lines.Text() == "applied" {
-		broken("P42", "ioredis reconnected between WATCH and EXEC, and its transaction took a seat that another client had won")
-	}
+	owner, _ := w.insist("GET", "seat")
+	expect("P42", lines.Text() == "refused" && owner == "bob", "after a WATCH, the transaction of ioredis was %s, and the seat is %v's", lines.Text(), owner)
 }
 
 func request(c *http.Client, method, url string, headers ...string) int {
@@ -268,11 +238,11 @@ func doors(c *Cluster, w goClient) {
 		expect("P90", codeOf(x) != "", "a tunnel to %s got %v", to, x)
 	}
 	n = dial(near.addr())
-	expect("P90", n.call("TUTTI.TUNNEL", far.addr()) == "OK" && n.call("GET", "tunnel") == nil, "a tunnel to a member does not work")
+	expect("P90", n.call("TUTTI.TUNNEL", far.addr()) == "OK" && n.greet(far) && n.call("GET", "tunnel") == nil, "a tunnel to a member does not work")
 	expect("P90", codeOf(n.call("SET", "tunnel", "1")) != "", "a write without a deadline went through a tunnel")
 	expect("P90", codeOf(n.call("TUTTI.TUNNEL", near.addr())) != "", "a tunnel was opened through a tunnel")
 
-	for _, args := range [][]string{{"serve", "--name", "open", "--data", filepath.Join(c.dir, "open"), "--listen", "0.0.0.0:17000", "--advertise", "127.0.0.1:17000"}, {"gateway", "--listen", "0.0.0.0:17010"}} {
+	for _, args := range [][]string{{"serve", "--name", "open", "--data", filepath.Join(c.dir, "open"), "--listen", "0.0.0.0:17000", "--advertise", "127.0.0.1:17000"}, {"gateway", "--addr", c.address(c.addrs()), "--listen", "0.0.0.0:17010"}} {
 		out, code := tutti(3*time.Second, args...)
 		expect("P83", code > 0, "tutti %v ran without credentials: %s", args, oneLine(out))
 	}
@@ -323,24 +293,25 @@ func secured(dir string) {
 	trust, password := credentials(keys)
 	ca := filepath.Join(keys, "ca.crt")
 	c := scenario{nodes: 3, ens: 4, flags: "--credentials " + keys}.create(dir, 18000)
-	start(c.addGateway("--ca", ca))
 	as := func(role string, args ...string) (string, int) {
 		return c.cli(patience, append(args, "--ca", ca, "--password-file", filepath.Join(keys, role+".password"))...)
 	}
 	if out, code := as("admin", "init", "--expect", "3", "--peers", "3", "--ensembles", "4"); code != 0 {
 		must(fmt.Errorf("init: %s", out))
 	}
-	w, err := client.Dial(context.Background(), client.Options{Addrs: c.addrs(), TLS: trust, Password: password["write"]})
+	start(c.addGateway("--ca", ca))
+	w, err := client.Dial(context.Background(), client.Options{Addrs: []string{c.address(c.addrs())}, TLS: trust, Password: password["write"]})
 	must(err)
 	leader := leaderOf(c, goClient{Client: w}, "k")
 	for _, p := range []*Proc{leader, c.gates[0]} {
 		ids := map[bool]string{true: "P84", false: "P51"}[p == leader]
 		open := func(role string) *conn {
-			n := dial(p.addr())
+			n := dialNameless("127.0.0.1", p.addr(), false)
 			if p == leader {
 				s, err := tls.Dial("tcp", p.addr(), trust)
 				must(err)
 				n = wrap(s)
+				n.greet(p)
 			}
 			for t := now(); role != "" && n.call("AUTH", password[role]) != "OK" && now()-t < 5000*ms; {
 				time.Sleep(d(500))
@@ -364,8 +335,8 @@ func secured(dir string) {
 		expect("P109", shop.call("AUTH", "shop", password["read"]) == "OK" && shop.call("SET", "{k}own", "2") == "OK", "%s does not serve a named user", p)
 		for _, cmd := range [][]string{{"GET", "k"}, {"RENAME", "{k}own", "k"}, {"CAS.WAIT", "0", "k", "0"}, {"SUBSCRIBE", "watch:k"}, {"EVAL", "return redis.call('DEL', 'k')", "1", "{k}own"},
 			{"ONCE", "{k}r", "DEL", "k"}, {"ONCE", "r{k}", "DEL", "{k}own"}, {"CAS.DO", "{k}r", "IFEQ", "k", "1", "DEL", "{k}own"}, {"POOL.TAKE", "p{k}", "{k}c", "1", "OF", "1"}, {"POOL.GET", "p{k}"}} {
-			x := shop.call(cmd...)
-			expect("P109", codeOf(x) == "NOPERM", "a confined user's %v at %s got %v", cmd, p, x)
+			x, onlyAtGateways := shop.call(cmd...), cmd[0] == "CAS.WAIT" || cmd[0] == "SUBSCRIBE"
+			expect("P109", codeOf(x) == "NOPERM" || codeOf(x) != "" && onlyAtGateways && p == leader, "a confined user's %v at %s got %v", cmd, p, x)
 		}
 		// The same command succeeds for a user who differs only in having no prefix.
 		as("admin", "user", "add", "free", "--role", "write", "--new-password-file", filepath.Join(keys, "read.password"))
@@ -410,7 +381,7 @@ func secured(dir string) {
 	called := make(chan bool, 1)
 	go func() { _, err := l.Accept(); called <- err == nil }()
 	tutti(5*time.Second, "status", "--addr", "127.0.0.1:17100", "--password-file", filepath.Join(keys, "read.password"))
-	_, err = client.Dial(context.Background(), client.Options{Addrs: []string{"127.0.0.1:17102"}, Password: "secret", Timeout: d(300)})
+	_, err = client.Dial(context.Background(), client.Options{Addrs: []string{c.address([]string{"127.0.0.1:17102"})}, Password: "secret", Timeout: d(300)})
 	l.Close()
 	expect("P85", !<-called && err != nil, "a caller with a password and no TLS connected")
 	for _, p := range append(c.nodes, c.gates...) {

@@ -111,8 +111,8 @@ func (w *plain) carry(r *deal) try {
 	}
 	switch t.ret, t.reply, t.code = now(), out[0], codeOf(out[0]); {
 	case err != nil:
-		if t.out, t.code = Open, failureCode(err); !w.proxied && (w.who == "gateway" || t.code == "gaveup") {
-			t.out, t.settled = HungUp, t.ret+2*ms+1500*ms*b2i(w.who == "gateway")
+		if t.out, t.code = Open, failureCode(err); !w.proxied && w.who == "gateway" {
+			t.out, t.settled = HungUp, t.ret+2*ms+1500*ms
 		}
 	case t.code == "TIMEOUT":
 		t.out = Final

@@ -5,9 +5,14 @@ package main
 // Stories of moments that the load seldom meets: just after a timer, a hang-up or a change of leader, and just short of a majority.
 
 import (
+	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/brightgate/tutti/client"
 )
 
 // lapsed reads a hold just after its time, in ensembles that have had no reason yet to sweep promptly.
@@ -96,21 +101,41 @@ func hangUpsAtAGateway(s *story) {
 	}
 }
 
-// movedWatch moves the leaderships of slots that are watched.
-func movedWatch(s *story) {
-	s.open(scenario{nodes: 6, ens: 16})
-	n := s.shuffled()[0]
-	watchers := map[string]*conn{}
-	for _, key := range seats("watched", 100) {
-		if c := dial(n.addr()); c != nil && c.declare(time.Second) && c.callWithin(time.Second, []string{"WATCH", key}) == "OK" {
-			watchers[key] = c
+// oneDoor has clients that give no name, or an earlier cluster's, try the nodes of a first cluster, of one that is restored
+// from it, and of a second. All have the same addresses.
+func oneDoor(s *story) {
+	s.open(scenario{nodes: 5, ens: 16})
+	first, backup := s.ownName(), filepath.Join(s.home, "backup")
+	s.require("backup", backup)
+	for _, step := range []string{"first", "restored", "second"} {
+		if step != "first" {
+			kill(slices.Concat(s.nodes, s.gates)...)
+			s.Cluster = s.machines(scenario{nodes: 5, ens: 16})
 		}
-	}
-	s.require("drain", n.name)
-	for key, c := range watchers {
-		checked("P103", "watched slots that others were redirected for", b2i(codeOf(dial(n.addr()).call("TUTTI.RELAY", "2", "100", "2", "GET", key)) == "MOVED"))
-		out, err := c.do(5*time.Second, []string{"GET", key}, []string{"MULTI"}, []string{"SET", key, "1"}, []string{"EXEC"})
-		expect("P103", err == nil && !slices.ContainsFunc(out, func(x any) bool { return codeOf(x) == "MOVED" }), "in %s, a connection that watches %s got %v (%v)", s.name, key, out, err)
+		if step == "restored" {
+			s.require("restore", backup, "--expect", "5")
+			s.require("open")
+		} else if step == "second" {
+			s.found()
+		}
+		for _, n := range s.nodes {
+			c := dialNameless("127.0.0.1", n.addr(), false)
+			need(c != nil, "%s takes no connection", n)
+			for _, command := range []string{"GET seat", "CAS.SET seat 0 bob", "CAS.DO {seat}r SET seat bob", "EVAL return(redis.call('SET',KEYS[1],1)) 1 seat", "CLUSTER SLOTS"} {
+				x := c.call(strings.Fields(command)...)
+				expect("P135", codeOf(x) != "" && codeOf(x) != "MOVED", "in %s, %s of the %s cluster answered a stock client's %s with %v", s.name, n, step, command, x)
+			}
+			c.Close()
+		}
+		for _, name := range map[bool][]string{true: {""}, false: {"", first + "@"}}[step == "first"] {
+			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+			w, err := client.Dial(ctx, client.Options{Addrs: []string{name + strings.Join(s.addrs(), ",")}, Password: login.password, Dial: dialer("127.0.0.1", false)})
+			if cancel(); !expect("P135", err != nil, "in %s, the %s cluster took a Go client with the name %q", s.name, step, name) {
+				w.Close()
+			}
+		}
+		x := ask(5*time.Second, s.openGateway(), "GET", "seat")
+		expect("P135", x == nil, "in %s, the %s cluster's seat is %v", s.name, step, x)
 	}
 }
 

@@ -334,10 +334,14 @@ func manyEnsembles(s *story) {
 	expect("P63", code == 0, "in %s, init had not succeeded after 90 s: %s", s.name, oneLine(out[max(0, len(out)-200):]))
 }
 
-// redirects moves peers about. After each move, every node must come to send clients to the leaders that serve.
+// redirects moves peers about. After each move, every node must come to send gateways and Go clients to the leaders that serve.
 func redirects(s *story) {
 	s.open(scenario{nodes: 5, ens: 1024, hooks: true})
 	s.join(5)
+	var reads [][]string
+	for e := range s.ens {
+		reads = append(reads, []string{"GET", s.tagIn("t", e)})
+	}
 	stale := func() map[string]bool {
 		var st struct {
 			Details []struct {
@@ -348,26 +352,27 @@ func redirects(s *story) {
 		}
 		_, b := s.nodes[0].get("/v1/status?ensembles")
 		json.Unmarshal(b, &st)
-		leaders, found := map[int64]string{}, map[string]bool{}
+		leaders, found := map[int]string{}, map[string]bool{}
 		for _, e := range st.Details {
 			if e.Serving && len(e.Slots) > 0 {
-				leaders[e.Slots[0]] = e.Leader
+				leaders[int(e.Slots[0])*s.ens/16384] = e.Leader
 			}
 		}
 		for _, n := range s.nodes {
 			c := dial(n.addr())
-			ranges, _ := c.call("CLUSTER", "SLOTS").([]any)
-			for _, x := range ranges {
-				r := x.([]any)
-				to := nameAt(fmt.Sprint(r[2].([]any)[0], ":", r[2].([]any)[1]))
-				for slot := r[0].(int64); slot <= r[1].(int64); slot++ {
-					if leader := leaders[slot]; leader != "" && leader != to {
-						found[fmt.Sprintf("%s sends slot %d to %s, and %s serves it", n, slot, to, leader)] = true
-					}
-				}
+			if c == nil {
+				continue
 			}
-			if c != nil {
-				c.Close()
+			replies, _ := c.do(patience, reads...)
+			c.Close()
+			for e, x := range replies {
+				to := map[bool]string{true: n.name, false: "nobody"}[codeOf(x) == ""]
+				if codeOf(x) == "MOVED" {
+					to = nameAt(strings.Fields(fmt.Sprint(x))[2])
+				}
+				if leader := leaders[e]; leader != "" && leader != to {
+					found[fmt.Sprintf("%s sends ensemble %d to %s, and %s serves it", n, e, to, leader)] = true
+				}
 			}
 		}
 		checked("B5", "routes compared with the leaders after moves", len(leaders)*len(s.nodes))

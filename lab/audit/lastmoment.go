@@ -21,7 +21,7 @@ func (c dawdler) Write(b []byte) (int, error) { nap(0, 25); return c.Conn.Write(
 // A reader who has seen the hold's other seat gone, and that write not yet made, must have seen the last of it.
 // Some requests only guard the first seat, which must then not be seen without the other.
 func (m *market) lastMoments() {
-	slow, err := client.Dial(context.Background(), client.Options{Addrs: m.addrs(), Password: login.password, Timeout: patience,
+	slow, err := client.Dial(context.Background(), client.Options{Addrs: []string{m.address(m.addrs())}, Password: login.password, Timeout: patience,
 		Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			c, err := dialer("127.0.0.1", false)(ctx, network, addr)
 			return dawdler{c}, err

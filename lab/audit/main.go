@@ -46,8 +46,8 @@ var (
 	record    = flag.Bool("record", false, "keep the whole record, even if nothing is broken")
 	strict    = flag.Bool("strict", false, "count it as broken if a stock client meets the gap that the documents except")
 	list      = flag.Bool("list", false, "list the scenarios")
-	released  = flag.String("released", "", "the absolute path of release 0.2.0's binary; ./run takes it from RELEASED")
-	previous  = flag.String("previous", "", "the absolute path of release 0.3.0's binary; ./run takes it from PREVIOUS")
+	released  = flag.String("released", "", "the absolute paths of earlier releases' binaries, with spaces between; ./run takes them from RELEASED")
+	next      = flag.String("next", "", "the absolute path of lab/nextrelease's binary; ./run builds it, unless NEXT names one")
 	child     = flag.String("child", "", "internal: run one scenario, with its data in this directory")
 )
 
@@ -169,7 +169,7 @@ func runAll(chosen []scenario) (results []Result) {
 		defer log.Close()
 		cmd := exec.Command("taskset", "-c", strings.Join(lane[:min(len(lane), cmp.Or(*narrow, s.cores, 4))], ","), "unshare", "--net", "--ipc", "--pid", "--fork", "--mount-proc", "--kill-child",
 			self, "-child", work, "-bin", *bin, "-office", *office, "-root", *root, "-out", dir, "-scenario", s.name, "-seed", fmt.Sprint(r.Seed), "-rounds", itoa(*rounds), "-episodes", *only, fmt.Sprint("-record=", *record),
-			fmt.Sprint("-tls=", *secure), fmt.Sprint("-plain=", *insecure), "-released", *released, "-previous", *previous, "-busy", itoa(*busyLoops))
+			fmt.Sprint("-tls=", *secure), fmt.Sprint("-plain=", *insecure), "-released", *released, "-next", *next, "-busy", itoa(*busyLoops))
 		cmd.Stdout, cmd.Stderr = log, log
 		cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "TUTTI_") })
 		mu.Lock()

@@ -84,16 +84,16 @@ func (o *Op) String() string {
 		[...]string{"ok", "NOT-APPLIED", "UNKNOWN-BUT-FINAL", "HUNG-UP", "OPEN"}[o.Out], o.Err)
 }
 func (m Micro) writes() bool {
-	return !slices.Contains([]string{"get", "casget", "exists", "pttl", "guard", "wait", "snap"}, m.Op)
+	return !slices.Contains([]string{"get", "casget", "exists", "pttl", "wait", "snap"}, m.Op)
 }
 func (o *Op) writes() bool { return slices.ContainsFunc(o.M, Micro.writes) }
 
 // rules change what is demanded. The zero value demands what is promised; the others show which promise a history breaks.
 type rules struct {
-	unsettled                                         func(*Op) bool // these unknown outcomes need not be final
-	refused                                           func(*Op) bool // these requests may have applied after all
-	skip                                              func(*Op) bool
-	early, late, torn, unguarded, reused, ownTimeouts bool
+	unsettled                              func(*Op) bool // these unknown outcomes need not be final
+	refused                                func(*Op) bool // these requests may have applied after all
+	skip                                   func(*Op) bool
+	early, late, torn, reused, ownTimeouts bool
 }
 
 // A key's version is -1 until a reply has shown it. Its timer ends between lo and hi; keys with the same lo end together.
@@ -169,11 +169,6 @@ func run(s state, o timed) (state, bool) {
 				if ended := r.Vals[j] == 0 && k.lo != 0 && k.lo <= o.To; !ended && (r.Vals[j] != k.val || k.lo != 0 && k.hi < o.From) {
 					return s, false
 				}
-			}
-			continue
-		case "guard": // EXEC may succeed only if the watched keys are as they were read
-			if !match && !o.unguarded {
-				return s, false
 			}
 			continue
 		case "wait":
@@ -369,7 +364,6 @@ func blame(ops []*Op, lastRead int64) (ids, why string) {
 	}{
 		{"P10", "a hold did not end whole", rules{torn: true}},
 		{"P9", "a key outlived its time by over 1 s, outages apart", rules{late: true}},
-		{"P33", "a write applied after its sender's hang-up", rules{unsettled: unsettled("direct", HungUp)}},
 		{"P47", "a write applied over 1.5 s after its sender's hang-up", rules{unsettled: unsettled("gateway", HungUp)}},
 		{"B3 P30", "a TIMEOUT was not final", rules{unsettled: unsettled("direct", Final)}},
 		{"B3 P44", "a gateway's TIMEOUT was not final", rules{unsettled: unsettled("gateway", Final)}},
@@ -378,7 +372,6 @@ func blame(ops []*Op, lastRead int64) (ids, why string) {
 		{"P29 P44", "a write that a gateway refused applied", rules{refused: refused("gateway", false)}},
 		{"P29 P36", "a write applied after ErrNotApplied", rules{refused: refused("go", false)}},
 		{"P14", "a script that failed changed something", rules{refused: func(o *Op) bool { return refused(o.Who, true)(o) }}},
-		{"P4 P48", "EXEC applied although a watched key had changed", rules{unguarded: true}},
 		{"P7", "a version did not grow", rules{reused: true}},
 		{"B2 P25", "a wait's answer was not linearizable", rules{skip: func(o *Op) bool { return o.M[0].Op == "wait" }}},
 		{"P79", "a restored backup is of no instant during the backup", rules{skip: func(o *Op) bool { return o.M[0].Op == "snap" }}},
@@ -421,7 +414,8 @@ func selftest() {
 	}
 	get := func(a, x, y int64) *Op { return op(a, a+1, OK, Micro{Op: "get", K: two}, Res{Vals: []int64{x, y}}) }
 	w, hold, w2 := cas(1, 2, OK, 4, 0, 0, 1), cas(1, 2, OK, 4, 0, 100, 1), cas(5, 6, OK, 8, 1, 0, 2)
-	exec := &Op{Call: 7 * ms, Ret: 8 * ms, M: []Micro{{Op: "guard", K: two, Ver: []int64{1, 1}}, {Op: "del", K: two}}, R: []Res{{}, {N: 2}}}
+	hungUp := cas(1, 2, HungUp, 4, 0, 0, 0)
+	hungUp.Who = "gateway"
 	failed := cas(1, 2, No, 4, 0, 0, 0)
 	failed.Via = "fail"
 	for _, c := range []struct {
@@ -438,7 +432,7 @@ func selftest() {
 		{"B2 P3", []*Op{hold, get(110, 0, 0), get(120, 4, 4)}},
 		{"B1 B2", []*Op{w, get(9000, 0, 0)}},
 		{"B3 P30", []*Op{cas(1, 2, Final, 4, 0, 0, 0), get(3, 0, 0), get(5, 4, 4)}},
-		{"P33", []*Op{cas(1, 2, HungUp, 4, 0, 0, 0), get(3, 0, 0), get(5, 4, 4)}},
+		{"P47", []*Op{hungUp, get(3, 0, 0), get(5, 4, 4)}},
 		{"P29", []*Op{cas(1, 2, No, 4, 0, 0, 0), get(3, 4, 4)}},
 		{"P14", []*Op{failed, get(3, 4, 4)}},
 		{"P8", []*Op{hold, get(98, 0, 0)}},
@@ -446,7 +440,6 @@ func selftest() {
 		{"P9", []*Op{hold, get(1110, 4, 4)}},
 		{"P10", []*Op{hold, get(110, 4, 0)}},
 		{"P7", []*Op{w, cas(5, 6, OK, 8, 1, 0, 1)}},
-		{"P4 P48", []*Op{w, w2, exec}},
 		{"B2 P25", []*Op{w, w2, op(3, 20, OK, Micro{Op: "wait", K: two, Ver: []int64{1, 1}, PX: 10}, Res{})}},
 		{"P79", []*Op{hold, {Call: 5 * ms, Ret: 9 * ms, From: 5 * ms, To: 90 * ms, M: []Micro{{Op: "snap", K: two}}, R: []Res{{Vals: []int64{0, 0}}}}}},
 		{"P79", []*Op{w, op(5, 9, OK, Micro{Op: "snap", K: two}, Res{Vals: []int64{0, 0}})}},

@@ -112,7 +112,7 @@ func (o *shop) close() { kill(o.parts...) }
 func (o *shop) add(part string, flags ...string) *Proc {
 	p := o.newProc(fmt.Sprint(part, len(o.parts)), o.base+700+10*len(o.parts))
 	p.program = []string{"env", "-C", filepath.Dir(p.dir), *office}
-	p.args = append([]string{"-addr", strings.Join(o.addrs(), ","), "-only", part, "-fans", "0", "-listen", p.addr()}, flags...)
+	p.args = append([]string{"-addr", o.address(o.addrs()), "-only", part, "-fans", "0", "-listen", p.addr()}, flags...)
 	o.parts = append(o.parts, p)
 	if start(p); part == "web" {
 		o.webs = append(o.webs, p)

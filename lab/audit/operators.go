@@ -22,9 +22,11 @@ var operator = &Proc{gid: 999}
 func operate(via []*Proc, args ...string) string {
 	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, *bin, slices.Concat(args, []string{"--addr", joined(via, (*Proc).addr)}, operatorFlags)...)
+	named, printed := withName(slices.Concat(args, []string{"--addr", joined(via, (*Proc).addr)}, operatorFlags))
+	cmd := exec.CommandContext(ctx, *bin, named...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: uint32(operator.gid), NoSetGroups: true}}
 	out, _ := cmd.CombinedOutput()
+	printed(string(out))
 	logf("tutti %v: status %d: %s", args, cmd.ProcessState.ExitCode(), oneLine(string(out)))
 	return string(out)
 }

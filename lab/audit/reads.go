@@ -99,7 +99,7 @@ func (c *census) judge(g *Proc) {
 	for asked, n := range c.sizes {
 		var least, most int64
 		for _, w := range stored {
-			least += b2i(w.to < asked.from && asked.who == g.name) // A node counts only what it leads.
+			least += b2i(w.to < asked.from)
 			most += b2i(w.from < asked.to)
 		}
 		expect("P18", least <= n && n <= most, "DBSIZE at %s was %d at %.3f s, when there were %d to %d keys", asked.who, n, secs(asked.from), least, most)
@@ -110,7 +110,7 @@ func (c *census) judge(g *Proc) {
 	}), "after the faults, SCAN does not show just the %d keys that there are", len(stored))
 }
 
-// listings sends SCAN, DBSIZE and EVAL_RO to nodes and a gateway, through faults that undo writes.
+// listings sends SCAN, DBSIZE and EVAL_RO to a gateway, and the last to nodes too, through faults that undo writes.
 func listings(s *story) {
 	s.open(scenario{nodes: 5, ens: 8, hooks: true})
 	g, c := s.gates[0], &census{writes: map[string]span{}, shown: map[string]string{}, sizes: map[span]int64{}}
@@ -122,15 +122,15 @@ func listings(s *story) {
 		})
 		key := func(i int) string { return fmt.Sprint(fault, round, "-", i) }
 		stop := every(d(5), func(i int) {
-			switch p := pick(g, pick(s.nodes...)); i % 4 {
+			switch i % 4 {
 			case 0: // A gateway makes listings wait for its own writes, so every other round goes past it.
 				c.write([]*Proc{g, pick(s.nodes...)}[round%2], key(i/4))
 			case 1:
-				c.count(p)
+				c.count(g)
 			case 2:
-				c.peek(p, key(i/4-pick(0, 1, 5, 50)))
+				c.peek(pick(g, pick(s.nodes...)), key(i/4-pick(0, 1, 5, 50)))
 			case 3:
-				c.show("SCAN", scan(at(p, 0))...)
+				c.show("SCAN", scan(at(g, 0))...)
 			}
 		})
 		time.Sleep(d(300))

@@ -233,7 +233,6 @@ type Answer struct {
 	Write, Changed         bool   // it may write; it certainly did
 	Ordinary               bool   // as security.md defines it, or a short script
 	Piped, Greedy, Keyless bool
-	Null                   bool // an EXEC that replied null, which after WATCH is also how it is refused
 }
 
 var (

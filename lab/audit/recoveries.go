@@ -17,7 +17,6 @@ import (
 
 // replay puts every sale back into a closed cluster, opens that, and reads them under its new name.
 func (s *story) replay() {
-	s.nameAt = printedName.FindString(s.status().Address)
 	g, undo := s.addGateway("--replay"), asAdmin()
 	start(g)
 	records := maps.Clone(s.sold)

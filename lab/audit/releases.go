@@ -5,20 +5,30 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 )
 
-// fromRelease sells seats on release 0.2.0, and then upgrades as the changelog says, with crashes during the conversion.
+// fromRelease sells seats on each earlier release, and then upgrades as the changelog says, with crashes during the conversion.
 func fromRelease(s *story) {
 	if *released == "" {
-		logf("no binary of 0.2.0, so P122 is not checked")
+		logf("no binary of an earlier release, so P122 is not checked")
 		return
 	}
-	current, backup := *bin, filepath.Join(s.home, "backup")
+	for i, binary := range strings.Fields(*released) {
+		clear(s.sold)
+		s.upgradeFrom(binary, filepath.Join(s.home, fmt.Sprint("backup", i)))
+		kill(slices.Concat(s.nodes, s.gates)...)
+	}
+}
+
+func (s *story) upgradeFrom(binary, backup string) {
+	current := *bin
 	defer func() { *bin = current }()
-	*bin = *released
+	*bin = binary
 	if *secure {
-		useCredentials(filepath.Join(s.home, "oldkeys"))
+		useCredentials(backup + ".keys")
 	}
 	s.open(scenario{nodes: 5, ens: 64})
 	old, sold := s.gates[0], seats("seat", 5000)
@@ -34,11 +44,14 @@ func fromRelease(s *story) {
 		kill(s.nodes...)
 	}
 	start(s.nodes...)
-	s.settle("P122", old, "through the old gateway, after the upgrade")
-	s.holdsGoOn(old)
-	s.sell(at(old, 5*time.Second), sold, "bob")
-	dialogue{old, "P122"}.says("OK", "SET later 1")
-	kill(append(s.nodes, old)...)
+	g := s.openGateway()
+	s.settle("P122", g, "after the upgrade")
+	s.holdsGoOn(g)
+	s.sell(at(g, 5*time.Second), sold, "bob")
+	dialogue{g, "P122"}.says("OK", "SET later 1")
+	x := ask(2*time.Second, old, "SET", "later", "2")
+	expect("P122", codeOf(x) != "" && ask(time.Second, g, "GET", "later") == "1", "in %s, the old gateway's write got %v", s.name, x)
+	kill(slices.Concat(s.nodes, s.gates)...)
 
 	s.Cluster = s.machines(scenario{nodes: 5, ens: 16})
 	if out, code := s.cli(patience, "restore", backup, "--expect", "5"); expect("P122", code == 0, "in %s, the restore failed: %s", s.name, oneLine(out)) {
@@ -54,16 +67,11 @@ func (s *story) holdsGoOn(p *Proc) {
 	expect("P122", atoi(left) > 300_000 && atoi(left) <= 600_500, "in %s, a hold of ten minutes has %v ms left", s.name, left)
 }
 
-// rollingUpgrade takes a cluster of 0.3.0 to this binary, back and forth again while clients of both releases buy, and finalizes.
+// rollingUpgrade takes a cluster to the release in lab/nextrelease, back and forth again while clients of both releases buy, and finalizes.
 func rollingUpgrade(s *story) {
-	if *previous == "" {
-		logf("no binary of 0.3.0, so P127 is not checked")
-		return
-	}
-	current := *bin
-	defer func() { *bin = current }()
-	*bin = *previous
 	s.open(scenario{nodes: 5, ens: 32})
+	previous, current := *bin, *next
+	defer func() { *bin = previous }()
 	*bin = current
 	w := dialGo(s.Cluster, "127.0.0.1", false)
 	defer w.Close()
@@ -93,7 +101,7 @@ func rollingUpgrade(s *story) {
 		expect("P127", code > 0 && s.status().Upgrade.Version == first, "in %s, finalize did not refuse, although %s", s.name, why)
 	}
 	roll(current, s.shuffled()...)
-	roll(*previous, s.shuffled()...)
+	roll(previous, s.shuffled()...)
 	ns := s.shuffled()
 	roll(current, ns[1:]...)
 	refuses("a node runs the old release")
@@ -106,12 +114,12 @@ func rollingUpgrade(s *story) {
 	n.snapshot()
 	term(n)
 	refuses("a node is down")
-	roll(*previous, n) // since the refusals have changed nothing
+	roll(previous, n) // since the refusals have changed nothing
 	roll(current, n)
 	s.require("upgrade", "finalize")
 	final := s.status().Upgrade.Version
 	kill(s.nodes...)
-	n.program = []string{*previous}
+	n.program = []string{previous}
 	n.mayExit.Store(true)
 	start(n)
 	expect("P127", until(20*time.Second, func() bool { return !n.alive() }) && n.code == 78, "in %s, the old release did not refuse a finalized directory: %s", s.name, n.lastWords())

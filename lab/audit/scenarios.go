@@ -78,7 +78,7 @@ var scenarios = []scenario{
 	{name: "upkeep", stories: "stalledlogs closedlogs renewal twobackups pausedjoiner drainedoff replaceidle"},
 	{name: "brinks", stories: "confirms overwrites doomed mtureboots"},
 	{name: "appetites", stories: "queuedscripts snapshots subscriptions lateuploads"},
-	{name: "edges", stories: "savedreplies fullbaskets lapsed punctual timeless gatewayhangups movedwatch shortlists"},
+	{name: "edges", stories: "savedreplies fullbaskets lapsed punctual timeless gatewayhangups onedoor shortlists"},
 	{name: "runbooks", stories: "rollingupgrade partialloss settings onefollower"},
 	{name: "reads", stories: "listings busyreads"},
 	{name: "names", stories: "namedjoin reloads nodns"},
@@ -137,10 +137,10 @@ func (s scenario) play(dir string) {
 		useCredentials(filepath.Join(dir, "credentials"))
 	}
 	c := s.create(filepath.Join(dir, "cluster"), 14000)
-	start(c.addGateway(), c.addGateway()) // before the cluster exists
 	if out, code := c.cli(3*time.Minute, "init", "--expect", itoa(s.nodes), "--ensembles", itoa(s.ens)); code != 0 {
 		must(fmt.Errorf("init: %s", out))
 	}
+	start(c.addGateway(), c.addGateway())
 	c.cli(3*time.Minute, "status", "--healthy", "--wait", "2m")
 	if s.instead != nil {
 		s.instead(c)

@@ -13,7 +13,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -99,7 +98,7 @@ var stories = map[string]func(*story){
 	"punctual":        punctual,
 	"timeless":        timeless,
 	"gatewayhangups":  hangUpsAtAGateway,
-	"movedwatch":      movedWatch,
+	"onedoor":         oneDoor,
 	"shortlists":      shortLists,
 	"fromrelease":     fromRelease,
 	"culprits":        culprits,
@@ -173,11 +172,8 @@ func (c *Cluster) require(args ...string) string {
 	return out
 }
 
-var printedName = regexp.MustCompile(`[0-9a-f-]{16,}@`)
-
 func (c *Cluster) found(more ...string) {
-	said := c.require(append([]string{"init", "--expect", itoa(len(c.nodes)), "--ensembles", itoa(c.ens)}, more...)...)
-	c.nameAt = printedName.FindString(said)
+	c.require(append([]string{"init", "--expect", itoa(len(c.nodes)), "--ensembles", itoa(c.ens)}, more...)...)
 	c.require("status", "--healthy", "--wait", "60s")
 }
 

@@ -61,7 +61,9 @@ func reused(removed bool) func(*story) {
 			wg.Wait()
 			time.Sleep(time.Second)
 		}
-		size := ask(5*time.Second, n, "DBSIZE")
+		othersGateway := other.addGateway()
+		start(othersGateway)
+		size := ask(5*time.Second, othersGateway, "DBSIZE")
 		expect("P43", size == int64(0), "in %s, gateways and Go clients wrote %v keys to an unrelated cluster", s.name, size)
 		for i, t := range tills {
 			round := 0
@@ -294,7 +296,6 @@ func resend(s *story) {
 	for where, first := range map[string]bool{"first": true, "last": false} {
 		clients["go-redis at a gateway, refused "+where] = goRedis(redis.NewClient(&redis.Options{Addr: g.addr(), Password: login.password}), first)
 		clients["go-redis's cluster client at a gateway, refused "+where] = goRedis(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{g.addr()}, Password: login.password}), first)
-		clients["go-redis's cluster client at the nodes, refused "+where] = goRedis(redis.NewClusterClient(&redis.ClusterOptions{Addrs: s.addrs(), Password: login.password, TLSConfig: login.tls}), first)
 	}
 	for _, python := range []string{"python3", "/usr/bin/python3"} {
 		for _, kind := range []string{"plain", "cluster"} {
@@ -322,10 +323,9 @@ func resend(s *story) {
 // logReaders has whatever reads the logs of the nodes and the gateway stop reading, or exit. One node then dies.
 func logReaders(closed bool) func(*story) {
 	return func(s *story) {
-		s.Cluster = s.machines(scenario{ens: 16})
-		for range 5 {
-			s.addNode()
-		}
+		s.Cluster = s.machines(scenario{nodes: 5, ens: 16})
+		s.found()
+		kill(s.nodes...)
 		g := s.addGateway()
 		var readers []*os.File
 		for _, p := range slices.Concat(s.nodes, s.gates) {
@@ -336,7 +336,7 @@ func logReaders(closed bool) func(*story) {
 			defer p.log.Close()
 			start(p)
 		}
-		s.found()
+		s.require("status", "--healthy", "--wait", "60s")
 		need(s.sell(at(g, 10*time.Second), seats("early", 40), "ann") > 0, "the gateway does not serve")
 		ns := s.rootLast()
 		for i, p := range slices.Concat(s.nodes, s.gates) {

@@ -60,7 +60,6 @@ func judgeHistories(lastRead int64) {
 			count("P43", "answers through gateways in checked histories", answered && gate)
 			count("B1", "acknowledged writes read back after a last power cut", g.kind == "ledger" && answered && m.Op == "casset" && lastRead < never)
 			count("P4", "transactions applied", answered && o.Via == "exec")
-			count(map[bool]string{true: "P48", false: "P5"}[gate], "watched transactions", m.Op == "guard")
 			count("P14", "scripts that succeeded", answered && o.Via == "script")
 			count("P14", "scripts that wrote and failed", o.Via == "fail" && o.Err == "asked")
 			count("P25", "waits answered", answered && m.Op == "wait")
@@ -69,10 +68,10 @@ func judgeHistories(lastRead int64) {
 			count("P12", "SET NX PX", answered && m.Op == "set" && m.Cond == "NX" && m.PX > 0)
 			count("P29", "refused writes", o.Out == No)
 			count("B3 P30", "writes that got TIMEOUT", o.Err == "TIMEOUT")
-			count("P44", "writes that a gateway refused or timed out", gate && (o.Out == Final || o.Out == No && o.Err != "null" && o.Err != "asked"))
+			count("P44", "writes that a gateway refused or timed out", gate && (o.Out == Final || o.Out == No && o.Err != "asked"))
 			count("B3 P36", "writes that got ErrUnknown", o.Err == "ErrUnknown")
 			count("P36", "writes that got ErrNotApplied", o.Err == "ErrNotApplied")
-			count(map[bool]string{true: "P47", false: "P33"}[gate], "writes abandoned by hanging up", o.Out == HungUp)
+			count("P47", "writes abandoned by hanging up", o.Out == HungUp)
 			count("P41", "abandoned holds that were gone in the end", o.Out >= HungUp && m.PX > 0)
 		}
 		for k, v := range n {
@@ -130,7 +129,7 @@ func judgeAnswers() {
 		if !a.Keyless && noMajority(a, 0) {
 			if count("B3 P28", "requests without a majority", 1); a.Changed {
 				bad.add("B1 B3 P28", "writes were acknowledged without a majority", a)
-			} else if a.Code == "" && !a.Null && noMajority(a, int64(lease)+20*ms) {
+			} else if a.Code == "" && noMajority(a, int64(lease)+20*ms) {
 				bad.add("B3 P28", "requests were answered over a lease after the majority had gone", a)
 			}
 		}

@@ -155,8 +155,8 @@ func startLoad(c *Cluster, ease int) *load {
 	l.holds()
 	for i := range 6 {
 		l.pipelines(i)
-		l.watchedTransactions(i)
 	}
+	l.refusedWatches()
 	l.sale()
 	l.bestAvailable()
 	l.surveys()
@@ -171,7 +171,7 @@ func (l *load) hotGroups() {
 		cur.Store(newGroup("hot"))
 		for i := range 4 {
 			w := l.doer(h*4 + i)
-			_, isPlain := w.(*plain)
+			stock, isPlain := w.(*plain)
 			loop(func() {
 				g := cur.Load()
 				g.mu.Lock()
@@ -187,16 +187,17 @@ func (l *load) hotGroups() {
 				if via == "exec" && !isPlain {
 					via = ""
 				}
+				for via == "" && m[0].Op == "wait" && isPlain && stock.who == "direct" { // Only a gateway takes CAS.WAIT.
+					m[0] = g.micro(true)
+				}
 				if via != "" {
-					if m = nil; via == "exec" && rand.IntN(2) == 0 {
-						m = []Micro{{Op: "guard", K: rand.Perm(NK)}}
-					}
+					m = nil
 					for range 1 + rand.IntN(3) {
 						m = append(m, g.micro(false))
 					}
 				}
 				o := w.do(g, via, m...)
-				if o.Out >= HungUp && m[0].Op != "guard" && rand.IntN(3) == 0 {
+				if o.Out >= HungUp && rand.IntN(3) == 0 {
 					o = w.do(g, via, m...) // a stock client's resend
 				}
 				if o.Out >= Final { // settle it at once, often on another connection
@@ -328,17 +329,11 @@ func (l *load) pipelines(id int) {
 		}
 		return lines
 	}
-	lines, greeted := newLines(), map[*conn]bool{}
+	lines := newLines()
 	loop(func() {
 		c, addr := w.connect(lines[0].tag)
 		if c == nil {
 			return
-		}
-		if w.who == "direct" && id%4 == 0 && !greeted[c] { // it will now say GOODBYE
-			if greeted[c] = true; codeOf(c.call("TUTTI.CLOCK")) != "" {
-				w.hangUp(lines[0].tag, addr)
-				return
-			}
 		}
 		var cmds [][]string
 		var on []*line
@@ -393,47 +388,26 @@ func (l *load) pipelines(id int) {
 	})
 }
 
-// watchedTransactions changes a watched key, and may change it back, while leaders come and go. EXEC must not apply.
-func (l *load) watchedTransactions(id int) {
-	w := newPlain(l.Cluster, []string{"direct", "gateway", "gateway"}[id%3], d(6000)).watcher()
-	ids, n := map[string]string{"direct": "P4 P5", "gateway": "P4 P48"}[w.who], 0
+// refusedWatches sends WATCH while leaders come and go, and goes on whatever it is told. No transaction may then run.
+func (l *load) refusedWatches() {
+	w, n := newPlain(l.Cluster, "gateway", d(6000)), 0
 	loop(func() {
+		defer nap(0, 300)
 		n++
-		tag := fmt.Sprintf("guard%d-%d", id, n)
-		watched, other, was := keyOf(tag, 0), keyOf(tag, 1), pick("absent", "present")
-		if was == "present" {
-			if _, err := l.steady.call(d(3000), "SET", watched, "1"); err != nil {
-				return
-			}
-		}
+		tag := fmt.Sprint("watched", n)
+		key := keyOf(tag, 0)
 		c, addr := w.connect(tag)
 		if c == nil {
 			return
 		}
-		watch := c.call([]string{"WATCH", watched, other, "{another slot}"}[:3+b2i(rand.IntN(10) == 0)]...)
-		if codeOf(watch) == "NOTAPPLIED" && w.who == "direct" && rand.IntN(10) > 0 {
-			out, err := c.do(w.patience, []string{"UNWATCH"}, []string{"GET", watched})
-			if w.learn(tag, out[1]); err != nil {
-				w.hangUp(tag, addr)
+		defer w.hangUp(tag, addr)
+		between := pick([]string{"GET", key}, []string{"UNWATCH"}, []string{"DISCARD"}, []string{"EXEC"})
+		out, err := c.do(w.patience, []string{"WATCH", key}, between, []string{"MULTI"}, []string{"SET", key, "1"}, []string{"EXEC"})
+		if stored, _ := l.steady.call(d(3000), "GET", key); err == nil {
+			checked("P4 P48", "transactions after a WATCH", 1)
+			if codeOf(out[0]) == "" || codeOf(out[4]) == "" || stored != nil {
+				broken("P4 P48", "at %s, a WATCH, %v and a transaction got %v, and left %v, in %s", w.at(addr), between, out, stored, episodeAt(now()))
 			}
-			n--
-			return
-		}
-		nap(0, 300)
-		_, err := l.steady.call(d(3000), "SET", watched, "1", "PX", pick("30", "60000"))
-		if nap(0, 100); was == "absent" && rand.IntN(2) == 0 {
-			l.steady.call(d(3000), "DEL", watched)
-		}
-		nap(0, 300)
-		if err != nil || codeOf(watch) == "conn" {
-			w.hangUp(tag, addr)
-			return
-		}
-		out, err := c.do(w.patience, []string{"MULTI"}, []string{"SET", other, "1"}, []string{"EXEC"})
-		if err != nil {
-			w.hangUp(tag, addr)
-		} else if checked(ids, "EXECs after a certain change or a failed WATCH", 1); out[2] != nil && codeOf(out[2]) == "" {
-			broken(ids, "EXEC at %s applied, although %s (%s; WATCH said %v) had been written, in %s", w.at(addr), watched, was, watch, episodeAt(now()))
 		}
 	})
 }
@@ -457,7 +431,7 @@ func (l *load) sale() {
 	for i := range 8 {
 		var c redis.UniversalClient
 		if through := dialer("127.0.0.1", i%4 >= 2); i%2 == 0 {
-			c = redis.NewClusterClient(&redis.ClusterOptions{Addrs: l.addrs(), Password: login.password, Dialer: through, ReadTimeout: d(500), DialTimeout: d(500)})
+			c = redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{l.gates[0].addr(), l.gates[1].addr()}, Password: login.password, Dialer: through, ReadTimeout: d(500), DialTimeout: d(500)})
 		} else {
 			c = redis.NewClient(&redis.Options{Addr: l.gates[i/2%2].addr(), Password: login.password, Dialer: through})
 		}

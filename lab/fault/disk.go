@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 type disk struct {
 	vfs.FS
 	hooks *Hooks
+	steps atomic.Int64
 
 	// mu is held for every change, and for ever after a power cut.
 	mu    sync.Mutex
@@ -67,9 +69,15 @@ func (d *disk) cutPower(seed uint64) error {
 	return errors.Join(errs...)
 }
 
-// ready waits while the disk is stalled.
+// ready comes before every change. It waits while the disk is stalled.
 func (d *disk) ready() State {
 	s, _ := d.hooks.await(context.Background(), func(s State) bool { return !s.Stalled })
+	if step := d.steps.Add(1); step == s.LastStep && s.PowerCut {
+		d.hooks.cutPower(uint64(step))
+	} else if step == s.LastStep {
+		d.mu.Lock()
+		d.hooks.die()
+	}
 	return s
 }
 

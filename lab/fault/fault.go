@@ -33,6 +33,10 @@ type State struct {
 	FailSyncs bool
 	// Irreplaceable is the name of a file onto which every rename fails.
 	Irreplaceable string
+	// LastStep, unless it is zero, ends the process in place of that change to its disk, counted from its start. It is
+	// killed, or with PowerCut it also loses unsynced writes.
+	LastStep int64
+	PowerCut bool
 	// From has what happens to messages from other nodes, by the sender's name.
 	From map[string]Link
 	// To has which of the node's own messages are lost, by the receiver's name.
@@ -75,6 +79,7 @@ type Hooks struct {
 	disk    *disk
 	network network
 	state   atomic.Pointer[version]
+	die     func()
 }
 
 type version struct {
@@ -106,7 +111,7 @@ func Inherit() (*Hooks, error) {
 
 // obey returns once the first order is in force, so that faults can outlast a restart.
 func obey(conn net.Conn, die func()) (*Hooks, error) {
-	h := &Hooks{network: network{delayed: make(map[string][]frame)}}
+	h := &Hooks{die: die, network: network{delayed: make(map[string][]frame)}}
 	h.disk = newDisk(h)
 	orders, answers := json.NewDecoder(conn), json.NewEncoder(conn)
 	next := func() error {
@@ -115,10 +120,7 @@ func obey(conn net.Conn, die func()) (*Hooks, error) {
 			return fmt.Errorf("read the fault channel: %w", err)
 		}
 		if o.PowerCut {
-			if err := h.disk.cutPower(o.Seed); err != nil {
-				panic(fmt.Errorf("simulate a power cut: %w", err))
-			}
-			die()
+			h.cutPower(o.Seed)
 		}
 		h.set(o.State)
 		return answers.Encode(o.Number)
@@ -132,6 +134,13 @@ func obey(conn net.Conn, die func()) (*Hooks, error) {
 		h.set(State{})
 	}()
 	return h, nil
+}
+
+func (h *Hooks) cutPower(seed uint64) {
+	if err := h.disk.cutPower(seed); err != nil {
+		panic(fmt.Errorf("simulate a power cut: %w", err))
+	}
+	h.die()
 }
 
 func (h *Hooks) set(s State) {

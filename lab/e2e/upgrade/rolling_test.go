@@ -3,8 +3,11 @@ package upgrade
 import (
 	"bufio"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -357,7 +360,7 @@ func TestNodesOfEitherReleaseJoinAndBackupsKeepTheirVersion(t *testing.T) {
 	m.runNext("backup", after)
 	m.Kill()
 
-	compare(t, start(t, devcluster.Config{Backup: before}, old).Cluster, want, false)
+	compare(t, connect(t, start(t, devcluster.Config{Backup: before}, old).Cluster), want, false)
 
 	m = launch(t, devcluster.Config{}, old)
 	m.comesToSay("restore "+after, "use a newer one")
@@ -368,5 +371,27 @@ func TestNodesOfEitherReleaseJoinAndBackupsKeepTheirVersion(t *testing.T) {
 	m.runNext("restore", after, "--peers", "1")
 	m.run("open")
 	m.reaches(admin.Finalized, tomorrow)
-	compare(t, m.Cluster, want, false)
+	compare(t, connect(t, m.Cluster), want, false)
+}
+
+// leavesAlone requires that no file changes but locks.
+func leavesAlone(t *testing.T, dir string, do func()) {
+	t.Helper()
+	fingerprints := func() map[string]string {
+		all := map[string]string{}
+		devtest.Must(t, filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+			if err != nil || info.IsDir() || strings.EqualFold(info.Name(), "lock") {
+				return err
+			}
+			contents, err := os.ReadFile(path)
+			all[path] = fmt.Sprintf("%x %v", sha256.Sum256(contents), info.ModTime())
+			return err
+		}))
+		return all
+	}
+	before := fingerprints()
+	do()
+	if after := fingerprints(); !maps.Equal(before, after) {
+		t.Errorf("the directory has changed from %v to %v", before, after)
+	}
 }

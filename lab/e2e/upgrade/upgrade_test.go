@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -21,7 +22,25 @@ import (
 func TestMain(m *testing.M) { devtest.Main(m) }
 
 // The parts of a sample.
-const clusterDir, backupDir, keysFile = "cluster", "backup", "keys.json"
+const clusterDir, backupDir, sampleFile = "cluster", "backup", "sample.json"
+
+// The user of a sample may only read row 1.
+const userName, userPassword = "usher", "the-password-of-a-sample"
+
+// sample is what the release that made one said of it. Releases before 0.3.0 had no baskets, pools, saved replies or users.
+type sample struct {
+	Keys    []stored
+	Baskets []resend `json:",omitzero"`
+	HasUser bool     `json:",omitzero"`
+}
+
+// resend is a basket whose coordinator had stopped at some step.
+type resend struct {
+	Line    string
+	Refused bool `json:",omitzero"`
+	// Saved is its reply, if it had been decided.
+	Saved string `json:",omitzero"`
+}
 
 // stored is what the release that made a sample said of one key. That of an absent key has only its name.
 type stored struct {
@@ -34,59 +53,111 @@ type stored struct {
 	// Command, if any, shows what the key's value does not, such as a pool's sums or a saved reply. It must still get Reply.
 	Command []any  `json:",omitzero"`
 	Reply   string `json:",omitzero"`
+	// Unsettled is set for a pool whose version depends on when its takes are applied.
+	Unsettled bool `json:",omitzero"`
 }
 
+// A sample has its own ports, so the parts of its test take turns.
 func TestDataDirectoriesOfEveryReleaseOpenWhole(t *testing.T) {
-	eachSample(t, func(t *testing.T, sample fs.FS, want []stored) {
-		dir := unpack(t, sample, clusterDir)
-		if strings.HasSuffix(t.Name(), "0.1.0.zip") || strings.HasSuffix(t.Name(), "0.2.0.zip") {
-			upgradeOneNodeAlone(t, dir)
-		}
-		c := devtest.Start(t, devcluster.Config{Dir: dir})
-		if !c.Resumed() {
-			t.Fatal("the sample was not taken for a cluster")
-		}
-		compare(t, c, want, true)
-
-		// Whatever the first start has migrated must also survive a crash, beside new writes.
-		devtest.Must(t, connect(t, c).Set(t.Context(), "{row0}:new", "sold:zoe", 0).Err())
-		want = append(want, read(t, connect(t, c), "{row0}:new"))
-		devcluster.Kill(c.Nodes()...)
-		devtest.Must(t, devcluster.StartAll(devtest.Context(t), c.Nodes()...))
-		devtest.Must(t, c.WaitHealthy(devtest.Context(t)))
-		compare(t, c, want, true)
+	eachSample(t, func(t *testing.T, files fs.FS, want sample) {
+		t.Run("at once", func(t *testing.T) { opensAtOnce(t, files, want) })
+		t.Run("beside an older node", func(t *testing.T) { waitsForTheOthers(t, files) })
+		t.Run("interrupted", func(t *testing.T) { survivesAKillAtEveryStep(t, files, want) })
 	})
+}
+
+func opensAtOnce(t *testing.T, files fs.FS, want sample) {
+	dir := unpack(t, files, clusterDir)
+	c := devtest.Start(t, devcluster.Config{Dir: dir})
+	if !c.Resumed() {
+		t.Fatal("the sample was not taken for a cluster")
+	}
+	door := connect(t, c)
+	compare(t, door, want.Keys, true)
+
+	// Whatever the first start has migrated must also survive a crash, beside new writes.
+	devtest.Must(t, door.Set(t.Context(), "{row0}:new", "sold:zoe", 0).Err())
+	keys := append(want.Keys, read(t, door, "{row0}:new"))
+	devcluster.Kill(c.Nodes()...)
+	devtest.Must(t, devcluster.StartAll(devtest.Context(t), c.Nodes()...))
+	devtest.Must(t, c.WaitHealthy(devtest.Context(t)))
+	compare(t, door, keys, true)
+	resendAll(t, door, want.Baskets)
+	if c.Kill(); want.HasUser {
+		logIn(t, dir)
+	}
 }
 
 func TestBackupsOfEveryReleaseAreRestoredWhole(t *testing.T) {
-	eachSample(t, func(t *testing.T, sample fs.FS, want []stored) {
-		compare(t, devtest.Start(t, devcluster.Config{Nodes: 3, Backup: unpack(t, sample, backupDir)}), want, false)
+	eachSample(t, func(t *testing.T, files fs.FS, want sample) {
+		c := devtest.Start(t, devcluster.Config{Nodes: 3, Backup: unpack(t, files, backupDir)})
+		door := connect(t, c)
+		compare(t, door, want.Keys, false)
+		resendAll(t, door, want.Baskets)
+		if want.HasUser {
+			wantText(t, fmt.Sprint(c.Admin(devtest.Context(t), "user", "list")), userName, "{row1}")
+		}
 	})
 }
 
-func eachSample(t *testing.T, test func(t *testing.T, sample fs.FS, want []stored)) {
+// resendAll shows that each basket has kept its reply, or else has left nothing in the way of another attempt.
+func resendAll(t *testing.T, door *redis.Client, baskets []resend) {
+	for _, b := range baskets {
+		got := ask(t, door, words(b.Line))
+		if b.Saved != "" && got != b.Saved || strings.HasPrefix(got, "[0 ") != b.Refused {
+			t.Errorf("%+v now gives %s", b, got)
+		}
+	}
+}
+
+// logIn starts a sample's nodes with credentials.
+func logIn(t *testing.T, dir string) {
+	ctx, credentials := devtest.Context(t), makeCredentials(t, devtest.Binary(t))
+	gateway, err := devtest.Start(t, devcluster.Config{Dir: dir, Credentials: credentials}).AddGateway(ctx)
+	devtest.Must(t, err)
+	door := redis.NewClient(&redis.Options{Addr: gateway.Addr, Username: userName, Password: userPassword})
+	defer door.Close()
+	wantText(t, ask(t, door, words("GET {row1}:sold")), "sold:fan1")
+	wantText(t, door.Get(ctx, "{row2}:sold").Err(), "NOPERM")
+	wantText(t, door.Del(ctx, "{row1}:sold").Err(), "NOPERM")
+}
+
+func makeCredentials(t *testing.T, binary string) (dir string) {
+	dir = filepath.Join(t.TempDir(), "credentials")
+	devtest.Must(t, exec.CommandContext(t.Context(), binary, "certs", "--dir", dir).Run())
+	return dir
+}
+
+func words(line string) (command []any) {
+	for _, word := range strings.Fields(line) {
+		command = append(command, word)
+	}
+	return command
+}
+
+func eachSample(t *testing.T, test func(t *testing.T, files fs.FS, want sample)) {
 	t.Parallel()
 	paths, _ := filepath.Glob("testdata/*.zip")
-	if len(paths) < 2 {
+	if len(paths) < 4 {
 		t.Fatalf("samples are missing; there are only %v", paths)
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			sample, err := zip.OpenReader(path)
+			files, err := zip.OpenReader(path)
 			devtest.Must(t, err)
-			defer sample.Close()
-			listed, err := fs.ReadFile(sample, keysFile)
+			defer files.Close()
+			listed, err := fs.ReadFile(files, sampleFile)
 			devtest.Must(t, err)
-			var want []stored
+			var want sample
 			devtest.Must(t, json.Unmarshal(listed, &want))
-			test(t, sample, want)
+			test(t, files, want)
 		})
 	}
 }
 
-func unpack(t *testing.T, sample fs.FS, part string) string {
-	files, err := fs.Sub(sample, part)
+func unpack(t *testing.T, all fs.FS, part string) string {
+	files, err := fs.Sub(all, part)
 	devtest.Must(t, err)
 	dir := t.TempDir()
 	devtest.Must(t, os.CopyFS(dir, files))
@@ -94,14 +165,14 @@ func unpack(t *testing.T, sample fs.FS, part string) string {
 }
 
 // compare requires the keys of a sample and no others. A restore gives every key a higher version.
-func compare(t *testing.T, c *devcluster.Cluster, want []stored, sameVersions bool) {
+func compare(t *testing.T, client *redis.Client, want []stored, sameVersions bool) {
 	t.Helper()
-	client, present := connect(t, c), int64(0)
+	present := int64(0)
 	for _, old := range want {
 		got := read(t, client, string(old.Key))
 		if old.Version != 0 {
 			present++
-			if !sameVersions && got.Version > old.Version {
+			if old.Unsettled || !sameVersions && got.Version > old.Version {
 				got.Version = old.Version
 			}
 		}
@@ -113,7 +184,7 @@ func compare(t *testing.T, c *devcluster.Cluster, want []stored, sameVersions bo
 				got.Left = old.Left
 			}
 		}
-		if got.Command = old.Command; got.Command != nil {
+		if got.Command, got.Unsettled = old.Command, old.Unsettled; got.Command != nil {
 			got.Reply = ask(t, client, got.Command)
 		}
 		if fmt.Sprint(got) != fmt.Sprint(old) {
@@ -125,14 +196,16 @@ func compare(t *testing.T, c *devcluster.Cluster, want []stored, sameVersions bo
 	}
 }
 
-func connect(t *testing.T, c *devcluster.Cluster) *redis.ClusterClient {
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: c.Addrs(), ReadTimeout: devtest.Patience})
+func connect(t *testing.T, c *devcluster.Cluster) *redis.Client {
+	gateway, err := c.AddGateway(devtest.Context(t))
+	devtest.Must(t, err)
+	client := redis.NewClient(&redis.Options{Addr: gateway.Addr, ReadTimeout: devtest.Patience})
 	t.Cleanup(func() { client.Close() })
 	return client
 }
 
 // read outlasts the handovers that follow a start.
-func read(t *testing.T, client *redis.ClusterClient, key string) stored {
+func read(t *testing.T, client *redis.Client, key string) stored {
 	s := stored{Key: []byte(key)}
 	devtest.Must(t, devcluster.Until(devtest.Context(t), 50*time.Millisecond, func() error {
 		reply, err := client.Do(t.Context(), "CAS.GET", key).Slice()
@@ -151,7 +224,7 @@ func read(t *testing.T, client *redis.ClusterClient, key string) stored {
 }
 
 // ask is for commands that may be repeated.
-func ask(t *testing.T, client *redis.ClusterClient, command []any) string {
+func ask(t *testing.T, client *redis.Client, command []any) string {
 	var reply any
 	devtest.Must(t, devcluster.Until(devtest.Context(t), 50*time.Millisecond, func() (err error) {
 		reply, err = client.Do(t.Context(), command...).Result()

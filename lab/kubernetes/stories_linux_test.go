@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -144,7 +145,9 @@ func TestWhatHasWorkedNeedsNoDNS(t *testing.T) {
 				operator.succeeds("ok-to-stop --wait 1m " + n.name)
 				n.stop(syscall.SIGTERM)
 				operator.succeeds("status --wait 1m")
-				if out, err := operator.tutti("ok-to-stop --zone zone2"); err == nil || !strings.Contains(out, "cannot count on "+n.name) {
+				// The elections that follow the stop can put another node behind for a moment, and that is then named too.
+				named := regexp.MustCompile(`cannot count on (tutti-\d+, )*` + n.name + `,`)
+				if out, err := operator.tutti("ok-to-stop --zone zone2"); err == nil || !named.MatchString(out) {
 					t.Errorf("a zone may stop beside a node that is down: %s", out)
 				}
 				n.start()

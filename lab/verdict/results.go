@@ -15,6 +15,7 @@ const module = "github.com/brightgate/tutti/"
 var fairSkips = []string{
 	"give -seed to trace one",
 	"cluster client has no transactions", // redis-py's
+	"this kernel has no socket filters: operation not supported",
 }
 
 // results is what the logs say. It names a test by its folder, a space, and its own name.

@@ -45,7 +45,9 @@ func itemsMessage(kind string, ensemble int, version client.Version, items iter.
 	if length > snapshotBatch {
 		m.Pieces, length = make([][]byte, 0, count+1), 0
 	}
-	m.Head = fmt.Appendf(make([]byte, 0, longestHead+length), `{"type":"%s","ensemble":%d,"version":%d,"items":[`, kind, ensemble, version)
+	m.Head = append(append(make([]byte, 0, longestHead+length), `{"type":"`...), kind...)
+	m.Head = strconv.AppendInt(append(m.Head, `","ensemble":`...), int64(ensemble), 10)
+	m.Head = append(strconv.AppendUint(append(m.Head, `,"version":`...), uint64(version), 10), `,"items":[`...)
 	comma := 1
 	for item := range items {
 		if m.Pieces != nil {

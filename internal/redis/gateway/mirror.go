@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,10 +50,17 @@ type mirrors struct {
 
 	mu    sync.Mutex // taken before a mirror's
 	known map[mirrorID]*mirror
+	// wanted has, for each mirror that is yet to be opened, a way to end the wait of each caller that would open it.
+	wanted map[mirrorID]map[*context.CancelFunc]struct{}
 }
 
 func newMirrors(ledger *fair.Ledger) *mirrors {
-	return &mirrors{memory: ledger.NewPool(maxMirroredBytes, 0), opening: ledger.NewQueue(fair.Capacity{Rate: 1}), known: make(map[mirrorID]*mirror)}
+	return &mirrors{
+		memory:  ledger.NewPool(maxMirroredBytes, 0),
+		opening: ledger.NewQueue(fair.Capacity{Rate: 1}),
+		known:   make(map[mirrorID]*mirror),
+		wanted:  make(map[mirrorID]map[*context.CancelFunc]struct{}),
+	}
 }
 
 type mirrorID struct {
@@ -68,11 +76,18 @@ type mirror struct {
 	started time.Time
 	stop    context.CancelFunc
 
+	// snapshotTurn is taken before mu by a subscriber that is to make snapshots. A crowd of newcomers
+	// then waits here, and not ahead of the changes and of those who only send them.
+	snapshotTurn sync.Mutex
+
 	mu sync.Mutex
 	// total is how many ensembles are watched.
 	total       int
 	ensembles   map[int]*mirrored
 	subscribers map[*subscription]struct{}
+	// joining is the subscribers for which some ensemble's copy is still tooOld, in the order in which they began.
+	// A copy that is new enough for one of them is so for all before it.
+	joining []*subscription
 	// latest is the sheaf that takes the next change, or nil.
 	latest *sheaf
 	// sharing is the subscribers that are being sent a snapshot which refers to the items.
@@ -101,7 +116,7 @@ func (c *caller) Subscribe(prefix string, borrow func(bytes int) bool) (resp.Sub
 		return nil, err
 	}
 	all, id := c.gateway.mirrors, mirrorID{cluster, prefix}
-	if !all.has(id) && !all.opening.Enter(ctx, c.charged, time.Duration(id.ensembles())*perEnsembleOpened) {
+	if !all.await(ctx, id, c.charged) {
 		return nil, errBusy
 	}
 	return all.subscribe(id, c.charged, borrow)
@@ -115,10 +130,28 @@ func (id mirrorID) ensembles() int {
 	return id.cluster.Ensembles()
 }
 
-func (all *mirrors) has(id mirrorID) bool {
+// await waits until a mirror exists, or this caller may open it. Of all who wait for one, only the first to get its turn pays.
+func (all *mirrors) await(ctx context.Context, id mirrorID, charged *fair.Account) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	return all.known[id] != nil
+	if all.known[id] != nil {
+		return true
+	}
+	if all.wanted[id] == nil {
+		all.wanted[id] = make(map[*context.CancelFunc]struct{})
+	}
+	all.wanted[id][&cancel] = struct{}{}
+
+	all.mu.Unlock()
+	entered := all.opening.Enter(ctx, charged, time.Duration(id.ensembles())*perEnsembleOpened)
+	all.mu.Lock()
+
+	if delete(all.wanted[id], &cancel); len(all.wanted[id]) == 0 {
+		delete(all.wanted, id)
+	}
+	return entered || all.known[id] != nil
 }
 
 func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(int) bool) (resp.Subscription, *wire.Error) {
@@ -143,9 +176,13 @@ func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(in
 		return nil, errManyMirrors
 	}
 	m.subscribers[s] = struct{}{}
+	m.joining = append(m.joining, s)
 	if !known {
 		m.paid = m.bytes
 		all.known[id] = m
+		for endWait := range all.wanted[id] {
+			(*endWait)()
+		}
 		ctx, stop := context.WithCancel(context.Background())
 		m.stop = stop
 		go m.run(ctx, id.cluster.WatchWithin(ctx, id.prefix, m.grow))
@@ -213,6 +250,7 @@ func (m *mirror) remove(s *subscription) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	delete(m.subscribers, s)
+	s.over = true
 	s.endSharing()
 	s.backlog.drop(len(s.backlog.runs))
 	s.borrow(0)
@@ -268,11 +306,36 @@ func (m *mirror) apply(event client.Event) bool {
 		if !m.shareOut() {
 			return false
 		}
+		m.admitJoining(event)
 		for s := range m.subscribers {
 			s.noteProgress(event)
 		}
 	}
 	return true
+}
+
+// admitJoining owes snapshots to the subscribers for which a copy has become new enough. Those
+// are one stretch of the list for each ensemble, so a crowd that is still waiting costs nothing.
+func (m *mirror) admitJoining(event client.Event) {
+	m.joining = slices.DeleteFunc(m.joining, func(s *subscription) bool { return s.over || s.fresh == m.total })
+	if len(m.joining) == 0 {
+		return
+	}
+	for ensemble, copied := range m.ensembles {
+		waiting := m.joining[sort.Search(len(m.joining), func(i int) bool { return m.joining[i].stages[ensemble] == tooOld }):]
+		admitted := sort.Search(len(waiting), func(i int) bool {
+			// Even a copy with the right keys needs this. Writes of other keys have raised the version
+			// that another gateway's snapshot may have had.
+			version, fresh := event.Position(ensemble, waiting[i].began)
+			if fresh {
+				copied.version = version
+			}
+			return !fresh
+		})
+		for _, s := range waiting[:admitted] {
+			s.owe(ensemble)
+		}
+	}
 }
 
 // publish gives a message to the subscribers that follow an ensemble.

@@ -37,7 +37,7 @@ type subscription struct {
 	stages []stage
 	fresh  int
 	// due lists those that are owed a snapshot. It is made only when the caller is ready for it.
-	due []int
+	due []int32
 
 	// shared is the long snapshot that is being sent, if any. It is charged with the mirrors, for its list of
 	// pieces, and for those that the mirror has since let go.
@@ -122,8 +122,9 @@ func (s *subscription) owe(ensemble int) {
 		s.fresh++
 	}
 	s.stages[ensemble] = owedSnapshot
-	s.due = append(s.due, ensemble)
-	s.wake()
+	if s.due = append(s.due, int32(ensemble)); len(s.due) == 1 {
+		s.wake()
+	}
 }
 
 // noteSnapshot follows a new snapshot from the cluster.
@@ -160,19 +161,6 @@ func (s *subscription) noteProgress(event client.Event) {
 		return
 	}
 	s.greet()
-	if s.fresh < event.Ensembles {
-		for ensemble, mirrored := range s.mirror.ensembles {
-			if s.stages[ensemble] != tooOld {
-				continue
-			}
-			// Even a copy with the right keys needs this. Writes of other keys have raised the version
-			// that another gateway's snapshot may have had.
-			if version, fresh := event.Position(ensemble, s.began); fresh {
-				mirrored.version = version
-				s.owe(ensemble)
-			}
-		}
-	}
 	hasAll := s.fresh == event.Ensembles && len(s.due) == 0
 	firstComplete := hasAll && s.asOf.IsZero() && !event.AsOf.IsZero()
 	if !firstComplete && time.Since(s.progressAt) < progressEvery {
@@ -203,7 +191,13 @@ func (s *subscription) Run(ctx context.Context, send func(messages []resp.Messag
 		}
 		m := s.mirror
 		m.mu.Lock()
-		s.makeSnapshots()
+		if len(s.due) > 0 {
+			m.mu.Unlock()
+			m.snapshotTurn.Lock()
+			m.mu.Lock()
+			s.makeSnapshots()
+			m.snapshotTurn.Unlock()
+		}
 		s.backlog.fixed = len(s.backlog.runs)
 		over, moreSnapshots := s.over, len(s.due) > 0
 		sent := s.sendFixed(send)
@@ -238,8 +232,9 @@ func (s *subscription) sendFixed(send func(messages []resp.Message) bool) bool {
 }
 
 func (s *subscription) makeSnapshots() {
+	batch := new(sheaf)
 	for made := 0; made < snapshotBatch && len(s.due) > 0 && !s.over; {
-		ensemble := s.due[0]
+		ensemble := int(s.due[0])
 		s.due = s.due[1:]
 		m, e := s.mirror, s.mirror.ensembles[ensemble]
 		if e.length > snapshotBatch {
@@ -252,7 +247,10 @@ func (s *subscription) makeSnapshots() {
 			m.sharing[s] = struct{}{}
 		}
 		message := m.snapshotMessage(ensemble)
-		s.enqueueRun(new(sheaf).add(message, 0))
+		if batch.isFull() {
+			batch = new(sheaf)
+		}
+		s.enqueueRun(batch.add(message, 0))
 		s.stages[ensemble] = following
 		made += max(len(message.Head), e.length)
 	}

@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/fair"
+)
+
+func TestSubscribersWhoWaitForOneWatchPayForItOnce(t *testing.T) {
+	t.Parallel()
+	_, g := startWatchedNode(t)
+	// Opening a watch uses up the allowance for a third of a second, and a subscriber waits for only four times that.
+	const each = time.Second / 3
+	g.mirrors.mu.Lock()
+	g.mirrors.opening = g.places.ledger.NewQueue(fair.Capacity{Rate: float64(perEnsembleOpened) / float64(each)})
+	g.mirrors.mu.Unlock()
+	deafCaller(t, g, "SUBSCRIBE watch:"+watchedPrefix+"another").awaitMessage("snapshot")
+
+	var crowd []*testCaller
+	for range 20 {
+		crowd = append(crowd, deafCaller(t, g, "SUBSCRIBE watch:"+watchedPrefix))
+	}
+	for i, c := range crowd {
+		if reply, err := c.in.ReadString('\n'); reply != "*3\r\n" {
+			t.Fatalf("subscriber %d got %q (%v)", i, reply, err)
+		}
+		c.awaitMessage("snapshot")
+	}
+}

@@ -146,6 +146,38 @@ func TestALeaderThatHasStuckMakesAHoldNoLater(t *testing.T) {
 	})
 }
 
+// The follower's Core sticks, with the newest write unread. Its Heart hears the leader for a little longer.
+func TestAFollowerThatHasStuckMakesAHoldNoLater(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		s.requireLate(s.timeHold(10*time.Second, func() {
+			cast[1].jam(3 * time.Second)
+			s.drop(all(messages, from(cast[0]), to(cast[2])))
+			submit(cast[0], bulk{count: 1}, map[kv.Outcome]int{})
+			s.pass(s.lease / 2)
+			cast[0].crash()
+			written := cast[2].peer(0).Mark.Seq + 1
+			s.require(s.successor(cast[0]).peer(0).Mark.Seq >= written, "the election has not chosen the newest write")
+		}), 0, 30*ms)
+		cast[0].boot()
+		s.sitOutProbations()
+	})
+}
+
+// By the last heartbeat that the followers have heard, the leader's clock would be further on than it is.
+func TestAHeartbeatFromBeforeAHoldDoesNotEndItEarly(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		unheard := s.drop(all(not(messages), from(cast[0])))
+		cast[0].clock.stopOscillator(s.lease / 8)
+		s.pass(s.lease / 8)
+		s.requireLate(s.timeHold(10*time.Second, func() {
+			cast[0].crash()
+			s.mend(unheard)
+		}), 0, 30*ms)
+	})
+}
+
 func TestAPowerCutPausesAHold(t *testing.T) {
 	t.Parallel()
 	const dark = 20 * time.Second

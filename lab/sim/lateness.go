@@ -40,19 +40,22 @@ type saving struct {
 	// As of its last step, at ranAt, the disk had all that it had wanted saved by caughtUpAt.
 	ranAt, caughtUpAt, syncBeganAt time.Duration
 	oscillator                     elapsed.Oscillator
+	// slept is set from a step that ends a pause until the next sync. The odometer on the disk is from before that pause.
+	slept bool
 }
 
 func (s *saving) noteStep(n *node) {
+	s.slept = s.slept || n.w.now-s.ranAt > time.Second
 	switch s.ranAt = n.w.now; {
 	case n.inSync || n.jammed:
 	case n.needsSync():
 		s.syncBeganAt = s.ranAt
-	default:
+	case !s.slept:
 		s.caughtUpAt = s.ranAt
 	}
 }
 
-func (s *saving) noteSync() { s.caughtUpAt = s.syncBeganAt }
+func (s *saving) noteSync() { s.caughtUpAt, s.slept = s.syncBeganAt, false }
 
 // noteBoot excuses nothing if only the process has restarted, unless its system clock may have been set.
 func (s *saving) noteBoot(n *node) {
@@ -69,7 +72,7 @@ func (s *saving) noteBoot(n *node) {
 			l.blanks = append(l.blanks, b)
 		}
 	}
-	*s = saving{w.now, w.now, w.now, n.clock.name()}
+	*s = saving{ranAt: w.now, caughtUpAt: w.now, syncBeganAt: w.now, oscillator: n.clock.name()}
 }
 
 // checkLoss checks what a change of leader has cost the clock. Every other check excuses that much, however much it is.

@@ -76,7 +76,7 @@ func (h *Heart) Receive(from quorum.NodeID, payload []byte) error {
 				h.heardRoster(now, roster)
 				h.table.Receive(now, from, b)
 				h.echoes.Hold(now, from, note.Stamp)
-				h.desk.leaveNote(heardNote{from, now, ensemble.Milestone{Boot: b.Boot, Mileage: mileage}, note})
+				h.desk.leaveNote(heardNote{from, now, ensemble.Milestone{Boot: b.Boot, Mileage: mileage, Arrived: h.mileage()}, note})
 			}
 		case tagUrgent:
 			if messages := r.Bytes(); r.Err() == nil {
@@ -132,6 +132,11 @@ func (h *Heart) Prompts() bool { return h.desk.forCore.Load() }
 // Beliefs returns what the Core will adopt next, for checkers to look at.
 func (h *Heart) Beliefs() *lease.Snapshot { return h.table.Snapshot() }
 
+func (h *Heart) mileage() elapsed.Mileage {
+	_, awake := h.cfg.Clock.Awake()
+	return h.odometer.At(awake)
+}
+
 func (h *Heart) send(to quorum.NodeID, b lease.Beat) {
 	note := h.said.opinions.Note(to)
 	note.Stamp = h.echoes.Stamp(b.Sent, to)
@@ -139,8 +144,7 @@ func (h *Heart) send(to quorum.NodeID, b lease.Beat) {
 	note.Hoard, _ = h.hoard.Load().(room.Hoard)
 	note.Short = note.Headroom < health.ShortBelow
 	h.buf = codec.AppendUint(b.Append(append(h.buf[:0], tagBeat)), h.said.roster)
-	_, awake := h.cfg.Clock.Awake()
-	h.buf = note.Append(codec.AppendInt(h.buf, h.odometer.At(awake)))
+	h.buf = note.Append(codec.AppendInt(h.buf, h.mileage()))
 	if len(h.said.stalls) > 0 {
 		h.buf = appendUrgent(h.buf, h.said.stalls)
 	}

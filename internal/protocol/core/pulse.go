@@ -29,8 +29,7 @@ func newPulse(c *Core, period time.Duration) pulse {
 // Heart returns the node's other state machine, which the driver must run too. Any goroutine may call it.
 func (c *Core) Heart() *Heart { return c.pulse.heart }
 
-// collect fetches what the Heart has heard. It must come before the step reads its clock: the Heart runs on,
-// and a heartbeat that seemed to have come sooner than it did would end holds early.
+// collect fetches what the Heart has heard. It comes before the step reads its clock, so that nothing in it is from the future.
 func (p *pulse) collect() *lease.Snapshot { return p.heart.desk.collect(&p.tray) }
 
 // listen takes in what has been collected, and reports whether any neighbour has changed.

@@ -216,7 +216,7 @@ func (p *Peer) onSeal(from quorum.NodeID, m *Message) {
 		// A seal from before its last write has a lower reading than that had, so it does no harm.
 		p.raiseClock(m.clock(p.env))
 	}
-	p.sealer = sealer{m.Epoch, m.LeadersClock}
+	p.sealer.noteSeal(m)
 	p.raiseClock(p.sealer.freshened(p, p.Clock))
 	p.urgedSince, p.gaveWay = 0, false
 	if m.Vouch == p.env.Boot {

@@ -7,18 +7,20 @@ import (
 
 // A follower's elapsed clock is behind its leader's by as long as its last write was on the way, which on a
 // thin link is seconds. Heartbeats pass that queue. Each has its node's mileage, and a seal has the leader's
-// Clock, so together they give a reading that is no older than the last heartbeat.
+// Clock, so together they give a copy that has lost only as long as the last heartbeat was on the way.
 
 // Milestone is a reading of a node's odometer, and the boot that took it.
 type Milestone struct {
 	Boot    quorum.Boot
 	Mileage elapsed.Mileage
+	// Arrived is a reading of this node's own odometer, from after the heartbeat had come.
+	Arrived elapsed.Mileage
 }
 
 // Milestones has the last that was heard from each neighbour.
 type Milestones struct{ of map[quorum.NodeID]Milestone }
 
-// Note takes in the milestone of a heartbeat, which must have arrived before the step in hand read its clock.
+// Note takes in the milestone of a heartbeat.
 func (ms *Milestones) Note(from quorum.NodeID, m Milestone) {
 	if ms.of == nil {
 		ms.of = map[quorum.NodeID]Milestone{}
@@ -31,15 +33,29 @@ func (ms *Milestones) Note(from quorum.NodeID, m Milestone) {
 type sealer struct {
 	epoch quorum.Epoch
 	clock elapsed.Clock
+	// sent is no earlier, by that clock, than any message of the leader from which this boot has taken keys.
+	sent elapsed.Time
 }
 
-// freshened returns a copy of the clock of the leader that made this peer's mark, or a better one from that leader's last
-// heartbeat. The heartbeat counts as if it had only just come, so it is as safe as a late seal: if it left before a write, its reading is the lower.
+// noteSeal follows each seal that the peer accepts.
+func (s *sealer) noteSeal(m *Message) {
+	if s.epoch != m.Epoch {
+		*s = sealer{epoch: m.Epoch, clock: m.LeadersClock}
+	}
+	s.sent = max(s.sent, m.Elapsed)
+}
+
+// freshened returns a copy of the clock of the leader that made this peer's mark, or a better one from that leader's last heartbeat.
+//
+// The heartbeat counts only if it left after this peer's keys did. The leader's clock may have stood still since an earlier one, and
+// then set a timer. Keys from before this boot need no such check, since a heartbeat that left before them has arrived after them.
 func (s *sealer) freshened(p *Peer, copied elapsed.Clock) elapsed.Clock {
-	env, leader := p.env, s.epoch
+	leader := s.epoch
 	// Another boot may have another disk, and so any mileage.
-	if heard := env.Milestones.of[leader.Node]; !leader.IsZero() && leader == p.Mark.Epoch && heard.Boot == leader.Boot {
-		return elapsed.Higher(copied, elapsed.Copy(s.clock.At(heard.Mileage), env.Mileage))
+	if heard := p.env.Milestones.of[leader.Node]; !leader.IsZero() && leader == p.Mark.Epoch && heard.Boot == leader.Boot {
+		if left := s.clock.At(heard.Mileage); left > s.sent+elapsed.Grain {
+			return elapsed.Higher(copied, elapsed.Copy(left, heard.Arrived))
+		}
 	}
 	return copied
 }

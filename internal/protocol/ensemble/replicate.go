@@ -137,6 +137,7 @@ func (p *Peer) onWrite(m *WriteMessage) {
 	}
 	p.follow(m.Epoch)
 	if m.Seq == p.Mark.Seq+1 {
+		p.sealer.sent = max(p.sealer.sent, m.Elapsed)
 		m.applyTo(p, p.sealer.freshened(p, elapsed.Copy(m.Elapsed, p.env.Mileage)))
 	}
 	if p.repair != nil {

@@ -69,6 +69,7 @@ func (c *campaign) copyProof(m *Message) {
 		}
 		p.promise(m.Mark.Epoch)
 		p.setMark(m.Mark, b.clock)
+		p.sealer = sealer{} // It does not know when these keys left their leader.
 	}
 	p.setProven(true)
 }

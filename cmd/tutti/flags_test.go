@@ -42,8 +42,8 @@ func TestSettingsAsPeopleTypeThem(t *testing.T) {
 	if err := flagsFromEnvironment(flags); err != nil || flags.Lookup("log-level").Value.String() != "WARN" {
 		t.Errorf("the level is %v, %v", flags.Lookup("log-level").Value, err)
 	}
-	f := serveFlags{listen: "127.0.0.1", advertise: "[::1]", memoryLimit: 4096}
-	if err := f.resolve(); err == nil || !strings.Contains(err.Error(), "4096 bytes") || f.Advertise.String() != "[::1]:7379" {
+	f := serveFlags{listen: "127.0.0.1", advertise: "[::1]", memoryLimit: 1 << 60}
+	if err := f.resolve(); err == nil || !strings.Contains(err.Error(), "has only") || f.Advertise.String() != "[::1]:7379" {
 		t.Errorf("it advertises %v, and says %v", f.Advertise, err)
 	}
 	if at, err := f.ownAddress("7000"); err == nil {

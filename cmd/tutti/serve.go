@@ -3,10 +3,8 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/brightgate/tutti/internal/base/memory"
@@ -109,8 +107,8 @@ func (f *serveFlags) resolve() (err error) {
 			return fmt.Errorf("--join: %w", err)
 		}
 	}
-	if f.memoryLimit > 0 && f.memoryLimit < humanize.MByte {
-		return fmt.Errorf("--memory-limit is %d bytes, which holds next to nothing: give a unit, as in 4096MiB or 4GiB", f.memoryLimit)
+	if available := byteSize(memory.Available()); available > 0 && f.memoryLimit > available {
+		return fmt.Errorf("--memory-limit is %v, but this machine or container has only %v: give about half of that, or leave the flag out", &f.memoryLimit, &available)
 	}
 	if f.Credentials, err = auth.LoadNode(f.credentials); err != nil {
 		return err
@@ -125,21 +123,3 @@ func (f *serveFlags) ownAddress(text string) (address.Address, error) {
 	a.PeerPort, a.HTTPPort = cmp.Or(int(f.peerPort), a.PeerPort), cmp.Or(int(f.httpPort), a.HTTPPort)
 	return a, err
 }
-
-// byteSize is a flag such as 512MiB or 4GB.
-type byteSize int64
-
-func (b *byteSize) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	*b = byteSize(min(n, math.MaxInt64))
-	return err
-}
-
-func (b *byteSize) String() string {
-	if *b == 0 {
-		return "0"
-	}
-	return humanize.IBytes(uint64(*b))
-}
-
-func (*byteSize) Type() string { return "size" }

@@ -42,14 +42,13 @@ func (c *chronicler) now() time.Time {
 // KeepDiary records the node's activity until ctx ends. It must follow Attach.
 func (s *Server) KeepDiary(ctx context.Context) {
 	for {
-		// Rounding keeps a timer that was a little early from ending a step twice.
-		now := s.chronicler.now()
-		if !wait.For(ctx, now.Round(activity.Step).Add(activity.Step).Sub(now)) {
+		due := time.Now().Add(activity.UntilStepEnds(s.chronicler.now()))
+		if !wait.For(ctx, time.Until(due)) {
 			return
 		}
-		counts := activity.CountsOf(s.front.Stats())
-		counts.Syncs, counts.RoundTrips = s.cfg.Store.Commits(), s.node.Load().RoundTrips()
-		s.chronicler.diary.Record(time.Now(), counts, s.front.TakeHottest)
+		node, counts := s.node.Load(), activity.CountsOf(s.front.Stats())
+		counts.Syncs, counts.RoundTrips = s.cfg.Store.Commits(), node.RoundTrips()
+		s.chronicler.diary.Record(activity.Reading{Due: due, At: time.Now(), Totals: counts, Pauses: node.Pauses()}, s.front.TakeHottest)
 	}
 }
 

@@ -48,6 +48,9 @@ func (n *Node) RoundTrips() (h metric.Histogram) {
 	return h
 }
 
+// Pauses returns how often the node has stood still for a lease or more.
+func (n *Node) Pauses() int64 { return n.core.Pauses() }
+
 // RootLeader returns the node that is thought to lead the root.
 func (n *Node) RootLeader() quorum.NodeID { return locked(n, n.core.RootLeader) }
 

@@ -16,13 +16,13 @@ func at(step int) time.Time { return time.Unix(1e9, 0).Add(time.Duration(step) *
 // work records steps of 500 reads and one sync each.
 func work(d *Diary, from, to int, sync time.Duration, hottest resp.Hottest) *Diary {
 	for step := from; step <= to; step++ {
-		totals := d.totals
+		totals := d.last.Totals
 		var reads, syncs metric.Durations
 		reads.Observe(500, 20*time.Microsecond)
 		syncs.Observe(1, sync)
 		reads.AddTo(&totals.Reads)
 		syncs.AddTo(&totals.Syncs)
-		d.Record(at(step), totals, hottest.Top)
+		d.Record(Reading{Due: at(step), At: at(step), Totals: totals}, hottest.Top)
 	}
 	return d
 }
@@ -83,7 +83,7 @@ func TestFindings(t *testing.T) {
 		{[]time.Duration{1, 5, 1}, resp.Hottest{}, "A sync takes 5 ms on n1."},
 		{[]time.Duration{40, 1, 50}, resp.Hottest{}, "A sync takes 50 ms on n2, 40 ms on n0."},
 		{[]time.Duration{5, 5, 6}, loads(10, 11), ""},
-		{[]time.Duration{1}, loads(5000, 5001), "{row7} gets 99% of all requests, 1000 a second."},
+		{[]time.Duration{1}, loads(5000, 5001), "{row7} gets 99% of the reported requests, 1000 a second. That leaves out 1 of 2 nodes, which did not report."},
 		{[]time.Duration{1, 1}, loads(3000, 5000), "{row7} gets 60% of all requests, 1200 a second.bot (user ann at ::1) sends 60% of all requests, 1200 a second."},
 	} {
 		var diaries []*Diary
@@ -130,6 +130,30 @@ func TestTheUsualClientIsNotAccusedBesideANewcomer(t *testing.T) {
 		}
 		if accused != c.want {
 			t.Errorf("%s: accused %q, want %q", name, accused, c.want)
+		}
+	}
+}
+
+func TestAPauseIsNeitherWorkNorASlowDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		late   time.Duration
+		pauses int64
+	}{"within a step": {0, 1}, "for three steps": {3 * Step, 0}} {
+		d := work(new(Diary), 1, 1, time.Millisecond, resp.Hottest{})
+		busy := work(work(new(Diary), 1, 1, time.Millisecond, resp.Hottest{}), 2, 2, 3*time.Second, resp.Hottest{})
+		d.Record(Reading{Due: at(2), At: at(2).Add(c.late), Totals: busy.last.Totals, Pauses: c.pauses}, resp.Hottest{}.Top)
+		r := look(new(Timeline), 2+int(c.late/Step), d)
+		last := r.Moments[len(r.Moments)-1]
+		if !last.At.Equal(at(2)) || last.Reads.PerSecond != 100 || last.SlowestDisk.Node != "" || len(r.Findings) > 0 {
+			t.Errorf("%s: the last moment is %+v, and the findings are %v", name, last, r.Findings)
+		}
+	}
+}
+
+func TestNoStepIsLongerThanTheOthers(t *testing.T) {
+	for since, want := range map[time.Duration]time.Duration{-time.Millisecond: Step + time.Millisecond, 0: Step, 3 * time.Second: 2 * time.Second} {
+		if got := UntilStepEnds(at(1).Add(since)); got != want {
+			t.Errorf("%v after a step's end, the next reading is due in %v", since, got)
 		}
 	}
 }

@@ -80,12 +80,28 @@ type Point struct {
 // Diary has a node's latest points. It is lost with the process. The zero value is empty.
 type Diary struct {
 	mu     sync.Mutex
-	totals Counts
+	last   Reading
 	points []Point // the oldest first
 }
 
-// Record ends a step, given the counts since the node started, and resp.Server.TakeHottest.
-func (d *Diary) Record(now time.Time, totals Counts, takeHottest func(n int) resp.Hottest) {
+// A Reading is what a node has counted since it started.
+type Reading struct {
+	// Due is the end of a step, and At is when the reading was really taken.
+	Due, At time.Time
+	Totals  Counts
+	Pauses  int64
+}
+
+func (r *Reading) isLate() bool { return r.At.Sub(r.Due) > settling }
+
+// UntilStepEnds returns how soon the next Reading is due. One that was a little early does not end its step twice.
+func UntilStepEnds(now time.Time) time.Duration {
+	return now.Add(settling).Truncate(Step).Add(Step).Sub(now)
+}
+
+// Record ends a step, given resp.Server.TakeHottest. If the node has slept through the end of the step, what
+// it has counted is from before then, and the steps until it woke get no point.
+func (d *Diary) Record(r Reading, takeHottest func(n int) resp.Hottest) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.points) == steps {
@@ -94,8 +110,12 @@ func (d *Diary) Record(now time.Time, totals Counts, takeHottest func(n int) res
 	if i := len(d.points) - freshSteps; i >= 0 {
 		d.points[i].Hottest = d.points[i].Hottest.Top(oldItems)
 	}
-	d.points = append(d.points, Point{ID: rand.Uint64(), Counts: totals.since(&d.totals), Hottest: takeHottest(freshItems), ended: now})
-	d.totals = totals
+	p := Point{ID: rand.Uint64(), Counts: r.Totals.since(&d.last.Totals), Hottest: takeHottest(freshItems), ended: r.Due}
+	// A sync or a ping that spans a pause says nothing of the disk or the network. It may end on either side of a late reading.
+	if r.Pauses != d.last.Pauses || r.isLate() || d.last.isLate() {
+		p.Syncs, p.RoundTrips = metric.Histogram{}, metric.Histogram{}
+	}
+	d.points, d.last = append(d.points, p), r
 }
 
 // After returns the points that follow the one with the given id, or all if there is no such point.

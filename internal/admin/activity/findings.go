@@ -49,7 +49,7 @@ func (r *Report) conclude() {
 	}
 	for _, tag := range m.Tags {
 		if part := largePart(tag.Load, m.Total, hotShare); part != "" {
-			find("Hot tag", tag.Of+" gets "+part+".", "One node serves all keys of a tag. If that falls behind, spread them over more tags.")
+			find("Hot tag", tag.Of+" gets "+r.ofWhat(part), "One node serves all keys of a tag. If that falls behind, spread them over more tags.")
 		}
 	}
 	unusual := m.Total
@@ -68,10 +68,19 @@ func (r *Report) conclude() {
 			if client.Of.Library == resp.GatewayLibrary {
 				advice = "A gateway speaks for many callers. CLIENT LIST on that gateway counts the commands of each."
 			}
-			find("Busiest client", Describe(client.Of)+" sends "+part+".", advice)
+			find("Busiest client", Describe(client.Of)+" sends "+r.ofWhat(part), advice)
 			return // Only one is the busiest.
 		}
 	}
+}
+
+// ofWhat ends a sentence about a share of the latest load, which may be only a part of the cluster's.
+func (r *Report) ofWhat(share string) string {
+	missing := r.Latest().Missing
+	if missing == 0 {
+		return share + "."
+	}
+	return fmt.Sprintf("%s. That leaves out %d of %d nodes, which did not report.", strings.Replace(share, " of all ", " of the reported ", 1), missing, r.Members)
 }
 
 // usual reports whether a client had about its present load before nearly all the rest came.

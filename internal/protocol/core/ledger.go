@@ -39,7 +39,11 @@ type ledger struct {
 	waitingBytes atomic.Int64
 	electedAt    atomic.Int64
 	wantedCredit atomic.Int64
+	pauses       atomic.Int64
 }
+
+// Pauses returns how often the node has stood still for a lease or more. Any goroutine may call it.
+func (c *Core) Pauses() int64 { return c.ledger.pauses.Load() }
 
 type totals struct {
 	load    ensemble.Load
@@ -80,6 +84,7 @@ func (g *ledger) open(s *step) {
 	idle := s.Now.Sub(g.steppedAt)
 	if idle > period {
 		g.wokeUntil = s.Now.Add(period / 2)
+		g.pauses.Add(1)
 	}
 	g.steppedAt = max(g.steppedAt, s.Now)
 	s.before, s.disk, s.WokeUntil = g.totals, g.disk, g.wokeUntil

@@ -13,7 +13,7 @@ import (
 func (b browser) missRefreshes() {
 	evaluate[bool](b, `{
 		const send = window.fetch.bind(window);
-		window.fetch = (path, options) => path === 'account' && !order.hidden ? Promise.reject(new TypeError('no answer')) : send(path, options);
+		window.fetch = (path, options) => path === 'account' && !order.hidden ? new Promise(() => {}) : send(path, options);
 		true;
 	}`)
 }

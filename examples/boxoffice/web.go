@@ -68,7 +68,10 @@ func (w *Web) Serve(ctx context.Context, listener net.Listener) error {
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("GET /frame", w.sendFrame)
 	mux.HandleFunc("GET /orders/{id}", w.sendReceipt)
-	mux.HandleFunc("GET /hall", func(out http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET /hall", func(out http.ResponseWriter, in *http.Request) {
+		// A page asks for this first, and it never waits for the cluster. So all her tabs have one cookie before any can hold a seat.
+		identify(out, in)
+		out.Header().Set("Cache-Control", "no-store")
 		_, _ = out.Write(encode(map[string]any{"Blocks": hall, "Floor": floor, "Limit": seatLimit}))
 	})
 	mux.Handle("POST /account", w.action(func(context.Context, string, Request) error { return nil }))

@@ -116,10 +116,16 @@ function onKey(event, from, choose) {
   next.circle.focus();
 }
 
-/** @param {Hold[]} tickets */
-export function markMine(tickets) {
-  const mine = new Set(tickets.map(idOf));
-  for (const {circle} of seats) circle.classList.toggle('mine', mine.has(circle.id));
+/**
+ * @param {Hold[]} held
+ * @param {Hold[]} bought
+ */
+export function markMine(held, bought) {
+  const mine = new Set([...held, ...bought].map(idOf)), paid = new Set(bought.map(idOf));
+  for (const {circle} of seats) {
+    circle.classList.toggle('mine', mine.has(circle.id));
+    circle.classList.toggle('paid', paid.has(circle.id));
+  }
 }
 
 /** @param {Frame} frame */

@@ -9,6 +9,7 @@ let account = {};
 /** @type {Quote | undefined} what the Pay button pays for, while it is shown */
 let quote;
 let endsAt = 0; // when the open order runs out, on this browser's clock
+let isOutOfDate = false; // the last look at the order had no answer
 let isSurprise = false; // it has tickets that were not asked for here
 /** @type {string[]} the actions that have been asked for, of which the first is under way */
 const unanswered = [];
@@ -34,6 +35,8 @@ let queue = Promise.resolve();
 
 // The server finishes a payment even if the page is closed. So one that has no answer is kept here, for the next page to ask about.
 const unansweredPayment = 'unanswered payment';
+const orderEnded = 'Your order has ended, and its seats are on sale again.';
+const outOfDate = 'The box office is not answering. This order may have been paid for, or have ended.';
 const paymentInDoubt = 'It is not known yet whether your payment went through.';
 
 /**
@@ -59,16 +62,18 @@ function ask(action, request = {}, isNew = true) {
   return queue;
 }
 
-/** @type {(action: string, request: Request) => Promise<Response>} */
-const post = (action, request) => fetch(action, {method: 'POST', body: JSON.stringify(request), signal: AbortSignal.timeout(15000)});
+/** @type {(action: string, request: Request, patience?: number) => Promise<Response>} */
+const post = (action, request, patience = 15000) => fetch(action, {method: 'POST', body: JSON.stringify(request), signal: AbortSignal.timeout(patience)});
 
 /** Another tab may pay for the order that is shown, or release it. This holds up no click, and gives way to any. */
 async function followOrder() {
   for (;; await pause(2000)) {
     if (!account.Order || unanswered.length > 0) continue;
     const last = queue;
-    const answer = await post('account', {}).then(response => response.ok && response.json()).catch(() => null);
-    if (answer && queue === last) drawAnswer('account', {}, answer, quote);
+    const answer = await post('account', {}, 3000).then(response => response.ok && response.json()).catch(() => null);
+    if (queue !== last) continue;
+    if (answer) drawAnswer('account', {}, answer, quote);
+    else isOutOfDate = true;
     drawButtons();
   }
 }
@@ -113,13 +118,17 @@ function drawAnswer(action, request, answer, seen) {
   const shown = quote;
   const hasChanged = JSON.stringify([account.Order, account.Bought]) !== JSON.stringify([answer.Order, answer.Bought]);
   account = answer;
+  isOutOfDate = false;
   endsAt = performance.now() + Date.parse(account.Order?.Ends) - Date.parse(account.Now);
   if (hasChanged) drawAccount();
   const hasEnded = shown && shown.Order !== quote?.Order && !account.Bought?.some(order => order.ID === shown.Order);
-  if (account.Refusal) {
+  const hasPaid = action === 'pay' && account.Bought?.some(order => order.ID === request.Quote.Order);
+  if (action === 'pay' && !hasPaid) {
+    $('message').textContent = `${account.Refusal || orderEnded} Your payment did not go through.`;
+  } else if (account.Refusal) {
     $('message').textContent = account.Refusal;
   } else if (hasEnded && action !== 'cancel' && action !== 'drop') {
-    $('message').textContent = 'Your order has ended, and its seats are on sale again.';
+    $('message').textContent = orderEnded;
   }
   if (JSON.stringify(quote) === JSON.stringify(shown)) return;
 
@@ -134,7 +143,7 @@ function drawAnswer(action, request, answer, seen) {
   $('agree').checked = false;
   if (shown) restsUntil = performance.now() + rest;
   if (isSurprise) $('order').scrollIntoView();
-  if (action === 'pay' && !account.Refusal) $('tickets').querySelector(`a[href$="${request.Quote.Order}"]`).focus();
+  if (hasPaid) $('tickets').querySelector(`a[href$="${request.Quote.Order}"]`).focus();
 }
 
 function lacksConsent() {
@@ -144,11 +153,11 @@ function lacksConsent() {
 function drawButtons() {
   const busy = unanswered.find(action => action !== 'account');
   const loading = busy === 'pay' ? paymentInDoubt : 'Looking up your tickets…';
-  const working = !account.Now && unanswered.length > 0 ? loading : progress[busy] ?? '';
+  const working = !account.Now && unanswered.length > 0 ? loading : progress[busy] ?? (isOutOfDate ? outOfDate : '');
   if ($('working').textContent !== working) $('working').textContent = working;
   $('best').ariaDisabled = unanswered.includes('hold'); // A disabled button would lose the keyboard's focus.
   // Pay is never quite disabled, or the Tab key would skip it and land on Release.
-  $('pay').ariaDisabled = Boolean(busy || lacksConsent() || performance.now() < restsUntil);
+  $('pay').ariaDisabled = Boolean(busy || isOutOfDate || lacksConsent() || performance.now() < restsUntil);
   $('cancel').disabled = busy || (lacksConsent() && isSurprise);
 }
 
@@ -185,7 +194,7 @@ function drawAccount() {
   // The button pays for what is drawn here, whatever has happened to the order since.
   quote = order ? {Order: order.ID, Holds: order.Holds.map(hold => hold.ID), Price: order.Price} : undefined;
   $('pay').textContent = `Pay £${quote?.Price}`;
-  markMine([order, ...bought].flatMap(ticketsOf));
+  markMine(ticketsOf(order), bought.flatMap(ticketsOf));
   drawTimer();
 }
 
@@ -208,7 +217,7 @@ onSingleClick($('best'), () => {
 onSingleClick($('cancel'), () => ask('cancel', {Order: quote.Order}));
 onSingleClick($('pay'), () => {
   if ($('pay').ariaDisabled !== 'true') ask('pay', {Quote: quote});
-  else if (!unanswered.includes('pay')) $('consent').hidden = $('agree').checked = false;
+  else if (!unanswered.includes('pay') && !isOutOfDate) $('consent').hidden = $('agree').checked = false;
 });
 $('agree').onchange = () => {
   restsUntil = 0;

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"net/http"
+	"testing"
+	"time"
+)
+
+func TestAPageThatCannotSeeItsOrderOffersNoPayment(t *testing.T) {
+	w := newWorld(t)
+	address := freeAddress(t)
+	w.startPart("web", "-listen", address, "-hold", "1h")
+	p := startProxy(t, address)
+	b := openBrowser(t, p.address)
+	b.click("#best")
+	b.shows("#pay[aria-disabled=false]", "£190")
+
+	p.fault.Store(&proxyFault{"/account", false})
+	name, customer := w.onlyCustomer()
+	otherTab := &Office{store: store{tutti: w.tutti}, holdTime: time.Hour}
+	must(t, otherTab.Pay(t.Context(), name, customer.Order.quote()))
+	b.shows("#working", "may have been paid")
+	b.shows("#pay[aria-disabled=true]", "£190")
+
+	p.fault.Store(nil)
+	b.shows("#tickets", "row")
+	b.shows("#working", "^$")
+}
+
+func TestAPaymentInDoubtThatHasFailedSaysSo(t *testing.T) {
+	w := newWorld(t)
+	address := freeAddress(t)
+	w.startPart("web", "-listen", address, "-hold", "1h")
+	p := startProxy(t, address)
+	b := openBrowser(t, p.address)
+	b.click("#best")
+	b.shows("#pay", "£190")
+	name, customer := w.onlyCustomer()
+	otherTab := &Office{store: store{tutti: w.tutti}, holdTime: time.Hour}
+	p.during(t, proxyFault{"/pay", false}, func() { b.click("#pay") }, func() {
+		b.shows("#message", "not known yet")
+		must(t, otherTab.Cancel(t.Context(), name, customer.Order.ID))
+	})
+	b.shows("#message", "has ended.*payment did not go through")
+}
+
+// A cookie that came with a slow answer would replace the one under which another tab had held seats meanwhile.
+func TestAFanGetsHerCookieBeforeAnythingWaitsForTheCluster(t *testing.T) {
+	w := newWorld(t)
+	address := freeAddress(t)
+	w.startPart("web", "-listen", address)
+	awaitListening(t, address)
+	reply, err := http.Get("http://" + address + "/hall")
+	must(t, err)
+	reply.Body.Close()
+	if cookies := reply.Cookies(); len(cookies) != 1 || cookies[0].Name != "customer" {
+		t.Errorf("the cookies are %v", cookies)
+	}
+}

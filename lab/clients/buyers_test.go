@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -17,12 +18,15 @@ import (
 //	open careful -  makes one with the settings that docs/clients.md gives for sending each write once
 //	count - KEY     adds 4242 to the key
 //	fill - KEY      sets the key to 0, 1 and so on up to 99, each padded to 1,000 digits, in one pipeline
+//	series - KEY    appends "0," to "39," to the key without waiting for each, and replies with a 1 for each that was acknowledged, or else a 0
+//	size - -        counts all keys
 //	watch FAN KEY   begins the fan's transaction with WATCH
 //	buy FAN KEY     sets the key to the fan's name, and replies whether that applied
 //	browse - KEY    reads outside any transaction, as another caller of that client would
 type buyerLibrary struct {
 	name string
-	// start returns the way to take steps with a client of a kind, which is "plain" or "cluster".
+	// start returns the way to take steps with a client of a kind, which is "plain" or "cluster". A cluster client may
+	// be given several addresses, with commas between.
 	start func(t testing.TB, addr, kind string) sender
 }
 
@@ -30,7 +34,7 @@ var kinds = []string{"plain", "cluster"}
 
 var buyerLibraries = []buyerLibrary{{"go-redis", startGoRedisBuyer}, {"rueidis", startRueidisBuyer}}
 
-const fillWrites = 100
+const fillWrites, seriesWrites = 100, 40
 
 func filler(i int) string { return fmt.Sprintf("%01000d", i) }
 
@@ -46,7 +50,7 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 	transactions := map[string]*redis.Tx{}
 	return func(ctx context.Context, words ...string) (any, error) {
 		if words[0] == "open" {
-			c = redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{addr}, ClientName: nameIn(words), IsClusterMode: kind == "cluster",
+			c = redis.NewUniversalClient(&redis.UniversalOptions{Addrs: strings.Split(addr, ","), ClientName: nameIn(words), IsClusterMode: kind == "cluster",
 				MaxRetries: map[string]int{"careful": -1}[words[1]]})
 			opened := c
 			t.Cleanup(func() { opened.Close() })
@@ -75,6 +79,15 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 			}
 			_, err := p.Exec(ctx)
 			return nil, err
+		case "series":
+			p := c.Pipeline()
+			for i := range seriesWrites {
+				p.Append(ctx, key, fmt.Sprint(i, ","))
+			}
+			replies, _ := p.Exec(ctx)
+			return acknowledged(replies, redis.Cmder.Err), nil
+		case "size":
+			return c.DBSize(ctx).Result()
 		case "buy":
 			if tx == nil {
 				return false, nil // Watch has not called the function.
@@ -84,6 +97,13 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 		}
 		return valueOrNil(c.Get(ctx, key).Result())
 	}
+}
+
+func acknowledged[Reply any](replies []Reply, failure func(Reply) error) (marks string) {
+	for _, reply := range replies {
+		marks += map[bool]string{true: "1", false: "0"}[failure(reply) == nil]
+	}
+	return marks
 }
 
 func valueOrNil(value string, err error) (any, error) {
@@ -99,7 +119,7 @@ func startRueidisBuyer(t testing.TB, addr, kind string) sender {
 	return func(ctx context.Context, words ...string) (any, error) {
 		if words[0] == "open" {
 			var err error
-			c, err = rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, ClientName: nameIn(words), ForceSingleClient: kind == "plain"})
+			c, err = rueidis.NewClient(rueidis.ClientOption{InitAddress: strings.Split(addr, ","), ClientName: nameIn(words), ForceSingleClient: kind == "plain"})
 			if err == nil {
 				t.Cleanup(c.Close)
 			}
@@ -120,6 +140,14 @@ func startRueidisBuyer(t testing.TB, addr, kind string) sender {
 				all = append(all, c.B().Set().Key(key).Value(filler(i)).Build())
 			}
 			return nil, c.DoMulti(ctx, all...)[0].Error()
+		case "series":
+			var all rueidis.Commands
+			for i := range seriesWrites {
+				all = append(all, c.B().Append().Key(key).Value(fmt.Sprint(i, ",")).Build())
+			}
+			return acknowledged(c.DoMulti(ctx, all...), rueidis.RedisResult.Error), nil
+		case "size":
+			return c.Do(ctx, c.B().Dbsize().Build()).ToInt64()
 		case "buy":
 			err := own.DoMulti(ctx, c.B().Multi().Build(), c.B().Set().Key(key).Value(fan).Build(), c.B().Exec().Build())[2].Error()
 			return err == nil, err

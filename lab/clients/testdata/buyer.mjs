@@ -1,6 +1,7 @@
 // Takes the steps of a purchase through a JavaScript library. buyers_test.go describes them.
 
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 
 /**
  * @typedef {object} Buyer
@@ -8,29 +9,48 @@ import { createInterface } from "node:readline";
  * @property {(key: string) => Promise<unknown>} get
  * @property {(key: string) => Promise<unknown>} [count]
  * @property {(key: string) => Promise<unknown>} [fill]
+ * @property {(key: string) => Promise<string>} series
+ * @property {() => Promise<unknown>} size
  * @property {(key: string, fan: string) => Promise<unknown>} buy gives null if the transaction did not apply
  */
 
 /** @typedef {{careful?: boolean, timeout?: number, name?: string}} Options */
 
 const [library, address, kind] = process.argv.slice(2);
-const [host, port] = address.split(":");
-const url = `redis://${address}`;
+const addresses = address.split(",").map((each) => ({ host: each.split(":")[0], port: Number(each.split(":")[1]) }));
+const urls = address.split(",").map((each) => `redis://${each}`);
 const ignore = () => {};
 const fillers = Array.from({ length: 100 }, (_, i) => String(i).padStart(1000, "0"));
+
+const pieces = Array.from({ length: 40 }, (_, i) => `${i},`);
+
+/**
+ * Starts a write for each piece, with pauses in which the library may change its connection, and awaits none until the end.
+ * @type {(append: (piece: string) => Promise<unknown>) => Promise<string>}
+ */
+async function unawaited(append) {
+  const marks = [];
+  for (const piece of pieces) {
+    marks.push(append(piece).then(() => "1", () => "0"));
+    await sleep(1);
+  }
+  return (await Promise.all(marks)).join("");
+}
 
 /** @type {(options: Options) => Promise<Buyer>} */
 async function openIoredis({ name, careful, timeout }) {
   const redisOptions = { connectionName: name, commandTimeout: timeout, ...(careful && { maxRetriesPerRequest: 0, enableOfflineQueue: false }) };
   /** @type {typeof import("ioredis")} */
   const { Cluster, Redis } = await import(library);
-  const tutti = kind === "cluster" ? new Cluster([url], { redisOptions }) : new Redis(url, redisOptions);
+  const tutti = kind === "cluster" ? new Cluster(urls, { redisOptions }) : new Redis(urls[0], redisOptions);
   tutti.on("error", ignore);
   return {
     watch: (key) => tutti.watch(key),
     get: (key) => tutti.get(key),
     buy: (key, fan) => tutti.multi().set(key, fan).exec(),
     count: (key) => tutti.incrby(key, 4242),
+    series: (key) => unawaited((piece) => tutti.append(key, piece)),
+    size: () => tutti.dbsize(),
     fill: (key) => Promise.all(fillers.map((value) => tutti.set(key, value))),
   };
 }
@@ -39,21 +59,25 @@ async function openIoredis({ name, careful, timeout }) {
 async function openNodeRedis({ name, careful }) {
   const { createClient, createCluster } = await import("redis");
   if (kind === "cluster") {
-    const tutti = await createCluster({ rootNodes: [{ url }], defaults: { name } }).on("error", ignore).connect();
+    const tutti = await createCluster({ rootNodes: urls.map((url) => ({ url })), defaults: { name } }).on("error", ignore).connect();
     return {
       watch: (key) => tutti.sendCommand(key, false, ["WATCH", key]),
       fill: (key) => Promise.all(fillers.map((value) => tutti.set(key, value))),
       get: (key) => tutti.get(key),
       count: (key) => tutti.incrBy(key, 4242),
+      series: (key) => unawaited((piece) => tutti.append(key, piece)),
+      size: () => tutti.dbSize(),
       buy: (key, fan) => tutti.multi().set(key, fan).exec(),
     };
   }
-  const tutti = await createClient({ url, name, disableOfflineQueue: careful }).on("error", ignore).connect();
+  const tutti = await createClient({ url: urls[0], name, disableOfflineQueue: careful }).on("error", ignore).connect();
   return {
     watch: (key) => tutti.watch(key),
     get: (key) => tutti.get(key),
     buy: (key, fan) => tutti.multi().set(key, fan).exec(),
     count: (key) => tutti.incrBy(key, 4242),
+    series: (key) => unawaited((piece) => tutti.append(key, piece)),
+    size: () => tutti.dbSize(),
     fill: (key) => Promise.all(fillers.map((value) => tutti.set(key, value))),
   };
 }
@@ -63,18 +87,22 @@ async function openGlide({ name }) {
   const { Batch, ClusterBatch, GlideClient, GlideClusterClient, Logger } = await import("@valkey/valkey-glide");
   Logger.init("off");
   // The default of 250 ms is too short for a busy machine.
-  const options = { addresses: [{ host, port: Number(port) }], clientName: name, requestTimeout: 5000 };
+  const options = { addresses, clientName: name, requestTimeout: 5000 };
   const tutti = kind === "cluster" ? await GlideClusterClient.createClient(options) : await GlideClient.createClient(options);
+  /** @type {(commands: string[][]) => Promise<unknown[] | null>} */
+  const inBatch = (commands) => {
+    const [batch, clusterBatch] = [new Batch(false), new ClusterBatch(false)];
+    for (const command of commands) {
+      batch.customCommand(command);
+      clusterBatch.customCommand(command);
+    }
+    return tutti instanceof GlideClient ? tutti.exec(batch, false) : tutti.exec(clusterBatch, false);
+  };
   return {
     watch: (key) => tutti.watch([key]),
-    fill: async (key) => {
-      const [batch, clusterBatch] = [new Batch(false), new ClusterBatch(false)];
-      for (const value of fillers) {
-        batch.set(key, value);
-        clusterBatch.set(key, value);
-      }
-      return tutti instanceof GlideClient ? tutti.exec(batch, true) : tutti.exec(clusterBatch, true);
-    },
+    fill: (key) => inBatch(fillers.map((value) => ["SET", key, value])),
+    series: async (key) => ((await inBatch(pieces.map((piece) => ["APPEND", key, piece]))) ?? []).map((reply) => Number(typeof reply === "number")).join(""),
+    size: () => tutti.dbsize(),
     count: (key) => tutti.incrBy(key, 4242),
     get: (key) => tutti.get(key),
     buy: (key, fan) =>

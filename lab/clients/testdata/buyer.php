@@ -6,7 +6,7 @@
 function open(string $address, string $kind): Redis|RedisCluster
 {
     if ($kind === 'cluster') {
-        return new RedisCluster(null, [$address], 5, 5);
+        return new RedisCluster(null, explode(',', $address), 5, 5);
     }
     [$host, $port] = explode(':', $address);
     $tutti = new Redis();
@@ -28,6 +28,8 @@ while (($line = fgets(STDIN)) !== false) {
             'lastError' => $tutti->getLastError(),
             'browse' => $tutti->get($key) ?: null,
             'fill' => array_reduce(range(0, 99), fn ($pipeline, $i) => $pipeline->set($key, sprintf('%01000d', $i)), $tutti->pipeline())->exec(),
+            'series' => implode(array_map(fn ($i) => (int) is_int($tutti->append($key, "$i,")), range(0, 39))),
+            'size' => $tutti->dbSize(...($kind === 'cluster' ? ['any'] : [])),
             'buy' => $tutti->multi()->set($key, $fan)->exec() === [true],
         }];
     } catch (Throwable $error) {

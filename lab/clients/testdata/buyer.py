@@ -7,6 +7,7 @@ from typing import Any
 
 import redis
 from redis.backoff import NoBackoff
+from redis.cluster import ClusterNode
 from redis.retry import Retry
 
 
@@ -14,14 +15,18 @@ class Buyer:
     """One client, on which each fan has a pipeline of her own."""
 
     def __init__(self, address: str, kind: str, how: str, value: str = "") -> None:
-        client: Any = redis.RedisCluster if kind == "cluster" else redis.Redis
         options: dict[str, dict[str, Any]] = {
             "-": {},
             "name": {"client_name": value},
             "careful": {"retry": Retry(NoBackoff(), 0)},
         }
-        host, port = address.split(":")
-        self.tutti = client(host, int(port), decode_responses=True, **options[how])
+        hosts = [(host, int(port)) for host, port in (each.split(":") for each in address.split(","))]
+        self.tutti: Any
+        if kind == "cluster":
+            nodes = [ClusterNode(*host) for host in hosts]
+            self.tutti = redis.RedisCluster(startup_nodes=nodes, decode_responses=True, **options[how])
+        else:
+            self.tutti = redis.Redis(*hosts[0], decode_responses=True, **options[how])
         self.pipelines: dict[str, Any] = {}
 
     def watch(self, fan: str, key: str) -> None:
@@ -37,6 +42,15 @@ class Buyer:
         for number in range(100):
             pipeline.set(key, f"{number:01000}")
         pipeline.execute()
+
+    def series(self, _fan: str, key: str) -> str:
+        pipeline = self.tutti.pipeline(transaction=False)
+        for number in range(40):
+            pipeline.append(key, f"{number},")
+        return "".join(str(int(isinstance(reply, int))) for reply in pipeline.execute(raise_on_error=False))
+
+    def size(self, _fan: str, _key: str) -> Any:
+        return self.tutti.dbsize()
 
     def count(self, _fan: str, key: str) -> Any:
         return self.tutti.incrby(key, 4242)
@@ -61,7 +75,7 @@ def main() -> None:
                 buyer = Buyer(address, kind, fan, *keys)
             else:
                 result["reply"] = getattr(buyer, step)(fan, *keys)
-        except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
+        except Exception as error:  # Version 4's cluster client raises some of Python's own.
             result["error"] = str(error)
         print(json.dumps(result), flush=True)
 

@@ -4,7 +4,7 @@ require "json"
 require "redis"
 
 address, kind = ARGV
-url = "redis://#{address}"
+urls = address.split(",").map { |each| "redis://#{each}" }
 tutti = nil
 $stdout.sync = true
 $stdin.each_line do |line|
@@ -13,12 +13,14 @@ $stdin.each_line do |line|
     case step
     when "open"
       options = { "careful" => { reconnect_attempts: 0 } }.fetch(fan, { id: key })
-      tutti = kind == "cluster" ? Redis.new(cluster: [url], **options) : Redis.new(url: url, **options)
+      tutti = kind == "cluster" ? Redis.new(cluster: urls, **options) : Redis.new(url: urls[0], **options)
       nil
     when "watch" then tutti.watch(key)
     when "count" then tutti.incrby(key, 4242)
     when "browse" then tutti.get(key)
     when "fill" then tutti.pipelined { |pipeline| 100.times { |i| pipeline.set(key, format("%01000d", i)) } }
+    when "series" then tutti.pipelined { |pipeline| 40.times { |i| pipeline.append(key, "#{i},") } }.map { |length| length.is_a?(Integer) ? 1 : 0 }.join
+    when "size" then tutti.dbsize
     when "buy" then tutti.multi { |transaction| transaction.set(key, fan) } == ["OK"]
     end
   puts({ reply: reply }.to_json)

@@ -116,7 +116,7 @@ type Command struct {
 	Seen        meta.Revision       `json:"seen,omitzero"`
 	Backup      uint64              `json:"backup,string,omitzero"`
 	Version     compat.Version      `json:"version,omitzero"`
-	// Since is, for a repeat, the Seen of the first copy that may have been carried out: see errSuperseded.
+	// Since and Seen are as in root.Fence.
 	Since meta.Revision `json:"since,omitzero"`
 	// Generation is, for AcceptLoss and Open, the newest that the operator saw among the ensembles.
 	Generation uint32 `json:"generation,omitzero"`
@@ -365,8 +365,11 @@ func (s *Server) decide(ctx context.Context, p petition) (meta.Revision, error) 
 
 // asRefusal marks a command's own error as a refusal, unless it asks to be repeated.
 func asRefusal(err error) error {
-	if err == nil || errors.Is(err, root.ErrBusy) || isOvertaken(err) {
+	switch {
+	case err == nil || errors.Is(err, root.ErrBusy):
 		return err
+	case errors.Is(err, root.ErrOvertaken):
+		return errOvertaken
 	}
 	return rpc.Refuse("%v", err)
 }

@@ -19,7 +19,7 @@ type Plan struct {
 	Joint     int           `json:"joint"`
 	Handovers int           `json:"handovers"`
 	Nodes     []Load        `json:"nodes"`
-	// Ordered rises whenever an operator cancels the moves, or changes a setting.
+	// Ordered rises whenever an operator plans or cancels moves, chooses leaders, or changes a setting.
 	Ordered meta.Revision `json:"ordered,omitzero"`
 	// Closed counts the ensembles that wait for an operator to open them.
 	Closed int `json:"closed,omitzero"`

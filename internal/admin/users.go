@@ -70,7 +70,7 @@ type UserChange struct {
 	Hash meta.PasswordHash `json:"hash,omitzero"`
 	// Seen is the Users.Revision that the operator saw.
 	Seen meta.Revision `json:"seen,string"`
-	// Confirm is for a repeat that must change nothing, since an earlier copy may have been carried out: see errSuperseded.
+	// Confirm is for a repeat that must change nothing, since an earlier copy may have been carried out: see root.ErrSuperseded.
 	Confirm bool `json:"confirm,omitzero"`
 }
 
@@ -94,7 +94,7 @@ func (c UserChange) forRoot() root.Command {
 		before := *u
 		err := change(u)
 		if err == nil && c.Confirm && !reflect.DeepEqual(*u, before) {
-			return errSuperseded
+			return root.ErrSuperseded
 		}
 		return err
 	})

@@ -1,6 +1,6 @@
 package main
 
-// Rolling upgrades.
+// Rolling upgrades, and commands that overlap.
 var upgradeBugs = []mutant{
 	{"upgrade-past-an-old-node", "the root finalizes while a node runs the old release",
 		[]edit{{"protocol/root", "if n.Versions.Newest < v {", "if false {"}}},
@@ -22,4 +22,10 @@ var upgradeBugs = []mutant{
 		[]edit{{"protocol/core", "max(image.inUse, state.Cluster.Version)", "state.Cluster.Version"}}},
 	{"upgrade-restart-uses-its-stamp", "a node that has restarted uses new formats while others still lack their stamps",
 		[]edit{{"protocol/compat", "g.inUse.Store(uint32(release.Oldest))", "g.inUse.Store(uint32(stamp))"}}},
+	{"overlap-leaders-leave-no-date", "a rebalance that is repeated undoes a later prefer",
+		[]edit{{"protocol/root", "records = including(records, clone(s.Cluster))", ""}}},
+	{"overlap-prefer-goes-by-its-node", "a prefer that is repeated undoes a later rebalance",
+		[]edit{{"protocol/root", `(f.Node == "" || changesPlan(s, records))`, `f.Node == ""`}}},
+	{"overlap-prefer-beside-a-rebalance", "a rebalance that has waited for a node undoes a later prefer",
+		[]edit{{"protocol/root", "if ids := awaited(s); len(ids) > 0 {", "if ids := awaited(s); false {"}}},
 }

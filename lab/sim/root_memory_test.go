@@ -50,12 +50,7 @@ func TestANewRootLeaderAvoidsANodeOnWhichAMoveStoodStill(t *testing.T) {
 func TestANewRootLeaderResumesARebalanceWhenTheNodeIsBack(t *testing.T) {
 	t.Parallel()
 	tell(t, fleetOf(5, 5, 12), func(s *story) {
-		s.settle()
-		joiner := s.newNode("joiner")
-		s.order(root.Join(*joiner.record()))
-		joiner.install(s.leader(quorum.Root).meta.Since(0))
-		joiner.boot()
-		s.settle()
+		joiner := s.addNode()
 		joiner.crash()
 		s.order(root.Rebalance(0))
 		s.require(s.within(time.Minute, func() bool { return root.Plan(s.latest).Done() }), "the moves are not called off")

@@ -78,9 +78,10 @@ func TestACommandThatLostItsAnswerUndoesNoLaterOne(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 4, Peers: 3, Ensembles: 4})
 	nothing := func(context.Context, *admin.Client) error { return nil }
 	for name, pair := range map[string][2]directive{
-		"drain": {command(admin.Command{Verb: admin.Drain, Node: "n3"}), command(admin.Command{Verb: admin.Undrain, Node: "n3"})},
-		"set":   {healAfterAnHour, command(admin.Command{Verb: admin.SetHealAfter})},
-		"user":  {changeOfAnn(admin.AddUser), changeOfAnn(admin.RevokeUser)},
+		"drain":  {command(admin.Command{Verb: admin.Drain, Node: "n3"}), command(admin.Command{Verb: admin.Undrain, Node: "n3"})},
+		"set":    {healAfterAnHour, command(admin.Command{Verb: admin.SetHealAfter})},
+		"prefer": {command(admin.Command{Verb: admin.Prefer, Node: "n0", Count: 4}), command(admin.Command{Verb: admin.Prefer, Node: "n1", Count: 4})},
+		"user":   {changeOfAnn(admin.AddUser), changeOfAnn(admin.RevokeUser)},
 	} {
 		if err := c.loseAnswer(pair[0], pair[1]); err == nil || !strings.Contains(err.Error(), notRepeated) {
 			t.Errorf("%s, which was undone meanwhile, ends with %v", name, err)

@@ -248,6 +248,9 @@ func Prefer(name string, count int) Command {
 		if n.State != meta.Active {
 			return nil, fmt.Errorf("node %s is %s, and only an active node can be given leaders", name, n.State)
 		}
+		if ids := awaited(s); len(ids) > 0 {
+			return nil, fmt.Errorf("a rebalance goes on when node %s is back, and would undo this; to end it first: tutti rebalance --cancel", s.Node(ids[0]).Name)
+		}
 		var others []*meta.Ensemble
 		wanted := count
 		for e := range s.Ensembles() {

@@ -247,6 +247,8 @@ func (r *Root) runCommands(d *draft) {
 		}
 		r.waiting = append(r.waiting, req.done)
 		r.mustPlan = r.mustPlan || len(records) > 0
+		// Whatever has called for even leaders came before this command.
+		r.mustEven = r.mustEven && !choosesLeaders(d.State, records)
 		d.put(records...)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"strings"
 	"syscall"
+
+	"github.com/brightgate/tutti/bench/cores"
 )
 
 // helper is this program in another role. It takes orders, and answers each with a line.
@@ -18,7 +20,7 @@ type helper struct {
 	err     error // the first
 }
 
-func (t *trial) startHelper(cpus cpuSet, args ...string) (*helper, error) {
+func (t *trial) startHelper(cpus cores.Set, args ...string) (*helper, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -34,7 +36,7 @@ func (t *trial) startHelper(cpus cpuSet, args ...string) (*helper, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(cpus.pin(cmd), cmd.Start()); err != nil {
+	if err := cmp.Or(cpus.Pin(cmd), cmd.Start()); err != nil {
 		return nil, err
 	}
 	t.cleanUp = append(t.cleanUp, func() {

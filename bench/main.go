@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdmain"
+
+	"github.com/brightgate/tutti/bench/cores"
 )
 
 type options struct {
@@ -25,9 +27,9 @@ type options struct {
 	runs, concurrency  int
 	ioThreads          int
 	duration           time.Duration
-	serverCPUs         cpuSet
-	gatewayCPUs        cpuSet
-	loadCPUs           cpuSet
+	serverCPUs         cores.Set
+	gatewayCPUs        cores.Set
+	loadCPUs           cores.Set
 	verbose            bool
 }
 
@@ -55,7 +57,7 @@ func main() {
 
 func parseFlags() *options {
 	o := new(options)
-	o.serverCPUs, o.loadCPUs = halveCPUs()
+	o.serverCPUs, o.loadCPUs = cores.Halves()
 	flag.StringVar(&o.systems, "systems", "", "comma-separated: "+strings.Join(systemNames, ", ")+" (default: by scenario)")
 	flag.IntVar(&o.runs, "runs", 3, "runs of each system, taken in turn")
 	flag.DurationVar(&o.duration, "duration", 0, "length of each measurement (default: by scenario)")
@@ -103,7 +105,7 @@ func compare(ctx context.Context, o *options, names []string) (err error) {
 			return err
 		}
 	}
-	if err := o.loadCPUs.pinSelf(); err != nil {
+	if err := o.loadCPUs.PinSelf(); err != nil {
 		return err
 	}
 

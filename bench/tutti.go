@@ -61,7 +61,7 @@ func (t *trial) startTutti(ctx context.Context, binary string, secure bool) (err
 		Attach: func(_ *devcluster.Node, cmd *exec.Cmd) error {
 			// Like a Valkey master, a node gets a thread for each of its cores. The default would go by the load's cores.
 			cmd.Env = append(cmd.Env, "GOMAXPROCS="+cmp.Or(os.Getenv("GOMAXPROCS"), strconv.Itoa(max(len(t.serverCPUs)/5, 1))))
-			return t.serverCPUs.pin(cmd)
+			return t.serverCPUs.Pin(cmd)
 		},
 	})
 	if err != nil {

@@ -173,10 +173,10 @@ func watchHall(ctx context.Context, t *trial) error {
 		return err
 	}
 	writerCPUs, audienceCPUs := t.loadCPUs[:(len(t.loadCPUs)+2)/3], t.loadCPUs[len(t.loadCPUs)/3:]
-	if err := writerCPUs.pinSelf(); err != nil {
+	if err := writerCPUs.PinSelf(); err != nil {
 		return err
 	}
-	defer t.loadCPUs.pinSelf()
+	defer t.loadCPUs.PinSelf()
 	audience, err := t.startHelper(audienceCPUs, audienceRole, t.cluster.dev.Address()[0], acksFile)
 	if err != nil {
 		return err

@@ -1,0 +1,153 @@
+// Command shop sells whole orders as a shop would, and checks every answer. bench/README.md describes the sale.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/redis/rueidis"
+
+	"github.com/brightgate/tutti/bench/cores"
+)
+
+type options struct {
+	tutti, devArgs, dir, relay string
+	clients, rates             string
+	nodes, port                int
+	length, settle             time.Duration
+	serverCores, loadCores     cores.Set
+	watch, asJSON              bool
+}
+
+// grace is how long the last requests have to be answered. A client whose hold p99 passes hopeless gets no higher rate.
+const grace, hopeless = 10 * time.Second, 500 * time.Millisecond
+
+func main() {
+	o := new(options)
+	o.serverCores, o.loadCores = cores.Halves()
+	flag.StringVar(&o.tutti, "tutti", "tutti", "the `binary` to measure; with a stock client, it may be of any release")
+	flag.StringVar(&o.devArgs, "dev", "", "more `arguments` for tutti dev")
+	flag.StringVar(&o.dir, "dir", os.TempDir(), "where the nodes keep their data; it must be on a real disk")
+	flag.StringVar(&o.relay, "relay", "shop/relay.js", "the `path` of relay.js, beside which npm has installed ioredis")
+	flag.StringVar(&o.clients, "clients", "go,rueidis,rueidis-pool,ioredis", "the clients to try, each on a new cluster")
+	flag.StringVar(&o.rates, "rates", "200,2000,5000,10000,20000", "orders a second that are offered, in turn")
+	flag.IntVar(&o.nodes, "nodes", 5, "how many nodes")
+	flag.IntVar(&o.port, "port", 12000, "the gateway's port, which the nodes' follow")
+	flag.DurationVar(&o.length, "duration", 10*time.Second, "for how long orders arrive")
+	flag.DurationVar(&o.settle, "settle", 8*time.Second, "how long a new cluster has to even out its leaders")
+	flag.Var(&o.serverCores, "server-cpus", "cores for the nodes and the gateway, such as 0-15")
+	flag.Var(&o.loadCores, "load-cpus", "cores for the shop")
+	flag.BoolVar(&o.watch, "watch", true, "have a seat map follow the sale")
+	flag.BoolVar(&o.asJSON, "json", false, "print each result as a line of JSON")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	err := o.loadCores.PinSelf()
+	for name := range strings.SplitSeq(o.clients, ",") {
+		if err == nil {
+			err = o.try(ctx, name)
+		}
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "shop:", err)
+		os.Exit(1)
+	}
+}
+
+// try has one client sell at each rate.
+func (o *options) try(ctx context.Context, name string) error {
+	if dialers[name] == nil {
+		return fmt.Errorf("there is no client %q, but only %v", name, slices.Sorted(maps.Keys(dialers)))
+	}
+	c, err := startCluster(ctx, o)
+	if err != nil {
+		return err
+	}
+	defer c.stop()
+	for text := range strings.SplitSeq(o.rates, ",") {
+		rate, err := strconv.Atoi(text)
+		if err != nil || rate < 1 {
+			return fmt.Errorf("%q is not a number of orders a second", text)
+		}
+		r, err := o.sell(ctx, c, name, rate)
+		if err != nil {
+			return fmt.Errorf("%s at %d a second: %w", name, rate, err)
+		}
+		if o.asJSON {
+			json.NewEncoder(os.Stdout).Encode(r)
+		} else {
+			fmt.Println(r)
+		}
+		if r.Unanswered > 0 || r.HoldP99 > float64(hopeless.Milliseconds()) {
+			break
+		}
+	}
+	return nil
+}
+
+// sell holds one sale on fresh keys, and audits it.
+func (o *options) sell(ctx context.Context, c *cluster, name string, rate int) (r report, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	office, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{c.gateway}, ForceSingleClient: true})
+	if err != nil {
+		return r, err
+	}
+	defer office.Close()
+	s := &sale{plan: newPlan(rand.New(rand.NewPCG(rand.Uint64(), 0)), rate, o.length)}
+	for show, capacity := range s.capacities {
+		if err := office.Do(ctx, office.B().Arbitrary("POOL.SET", s.pool(show), strconv.Itoa(capacity)).Build()).Error(); err != nil {
+			return r, err
+		}
+	}
+	seats := &seatMap{ensembles: map[int]map[string]string{}}
+	if o.watch {
+		go seats.follow(ctx, office, s.name+":seat:")
+		if _, err := seats.current(ctx); err != nil {
+			return r, err
+		}
+	}
+
+	selling, closeDoors := context.WithTimeout(ctx, o.length+grace)
+	defer closeDoors()
+	if s.send, err = dialers[name](selling, c); err != nil {
+		return r, err
+	}
+	if _, err := s.send(selling, "POOL.GET", s.pool(0)); err != nil {
+		return r, err
+	}
+	seats.takeAges()
+	before := c.busy()
+	s.run(selling)
+	r = s.report(o.length, c.busy()-before)
+	r.Client, r.Offered, r.MapAgeP99 = name, rate, quantile(seats.takeAges(), 0.99)
+
+	// A request in doubt may still apply for a moment, and its hold must end too.
+	closeDoors()
+	wait := holdTime + lateness
+	if r.Unanswered > 0 {
+		wait += 2 * time.Second
+	}
+	sleep(ctx, wait)
+	present, err := s.audit(ctx, office)
+	if err != nil || !o.watch {
+		return r, err
+	}
+	shown, err := seats.current(ctx)
+	if err == nil && !maps.Equal(shown, present) {
+		err = fmt.Errorf("the seat map has %d seats, and differs from the %d that the cluster has", len(shown), len(present))
+	}
+	return r, errors.Join(err, ctx.Err())
+}

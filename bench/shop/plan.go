@@ -1,0 +1,130 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	shows, rowsPerShow = 20, 500
+	seatsPerOrder      = 3
+	// Each order also takes one place from its show's pool, and counts its seats against its fan's limit.
+	fanLimit = 6
+	holdTime = 5 * time.Second
+
+	// So many orders want a seat that a recent one wanted too, and so many come from a fan who has ordered before.
+	contestedShare, returningShare = 0.25, 0.15
+	recentOrders                   = 200
+	// The rest of the winners walk away.
+	payingShare, releasingShare = 0.65, 0.2
+	// The pool of the hottest show has room for so many of its orders, and so sells out at about half time.
+	scarceShare = 0.27
+)
+
+// A fate is what a fan does with an order that has won.
+type fate uint8
+
+const (
+	walksAway fate = iota
+	pays
+	releases
+)
+
+// A plan is all the orders of a sale. Its keys begin with its name.
+type plan struct {
+	name       string
+	orders     []order
+	capacities [shows]int
+}
+
+// An order is what one fan will ask for, and later what came of that. Its times count from the start of the sale.
+type order struct {
+	id        string
+	show, fan int
+	seats     [seatsPerOrder]string
+	fate      fate
+	// think is how long she takes to pay or to release.
+	think time.Duration
+
+	hold, followUp call
+}
+
+// newPlan has orders arrive at random, whether or not earlier ones have been answered.
+func newPlan(random *rand.Rand, perSecond int, length time.Duration) *plan {
+	p := &plan{name: fmt.Sprintf("s%08x", random.Uint32())}
+	popularity := rand.NewZipf(random, 1.2, 1, shows-1)
+	var byShow [shows][]int
+	var given [shows][rowsPerShow]int
+	recent := func(n int) int { return n - 1 - random.IntN(min(n, recentOrders)) }
+	for due := time.Duration(0); due < length; due += time.Duration(random.ExpFloat64() * float64(time.Second) / float64(perSecond)) {
+		n, show := len(p.orders), int(popularity.Uint64())
+		o := order{id: fmt.Sprint("o", n), show: show, fan: n, think: 200*time.Millisecond + time.Duration(random.Int64N(int64(time.Second)))}
+		for i := range o.seats {
+			row := random.IntN(rowsPerShow)
+			given[show][row]++
+			o.seats[i] = fmt.Sprintf("%s:seat:{%s.%d.%d}:%d", p.name, p.name, show, row, given[show][row])
+		}
+		if earlier := byShow[show]; len(earlier) > 0 && random.Float64() < contestedShare {
+			o.seats[random.IntN(seatsPerOrder)] = p.orders[earlier[recent(len(earlier))]].seats[random.IntN(seatsPerOrder)]
+		}
+		if n > 0 && random.Float64() < returningShare {
+			o.fan = p.orders[recent(n)].fan
+		}
+		switch chance := random.Float64(); {
+		case chance < payingShare:
+			o.fate = pays
+		case chance < payingShare+releasingShare:
+			o.fate = releases
+		}
+		o.hold.due = due
+		p.orders, byShow[show] = append(p.orders, o), append(byShow[show], n)
+	}
+	for show := range p.capacities {
+		p.capacities[show] = len(p.orders)
+	}
+	p.capacities[0] = int(scarceShare * float64(len(byShow[0])))
+	return p
+}
+
+func (p *plan) pool(show int) string { return fmt.Sprintf("%s:pool:{%[1]s.%d}", p.name, show) }
+func (p *plan) limit(fan int) string { return fmt.Sprintf("%s:limit:{%[1]s.f%d}", p.name, fan) }
+func (p *plan) claims(o *order) []string {
+	return []string{p.pool(o.show) + ":" + o.id, p.limit(o.fan) + ":" + o.id}
+}
+
+// The clauses of a hold count from 1. A check of each seat comes first, and then a write of each.
+const poolClause, limitClause = 2*seatsPerOrder + 1, 2*seatsPerOrder + 2
+
+func (p *plan) holdCommand(o *order) []string {
+	words, ms, claims := []string{"CAS.DO", p.name + ":hold:" + o.id}, fmt.Sprint(holdTime.Milliseconds()), p.claims(o)
+	for _, seat := range o.seats {
+		words = append(words, "IFVER", seat, "0")
+	}
+	for _, seat := range o.seats {
+		words = append(words, "SET", seat, "hold:"+o.id, "PX", ms)
+	}
+	return append(words, "TAKE", p.pool(o.show), claims[0], "1", "PX", ms,
+		"TAKE", p.limit(o.fan), claims[1], fmt.Sprint(seatsPerOrder), "OF", fmt.Sprint(fanLimit), "PX", ms)
+}
+
+func (p *plan) followUpCommand(o *order) []string {
+	words := []string{"CAS.DO", p.name + ":end:" + o.id}
+	for _, seat := range o.seats {
+		words = append(words, "IFEQ", seat, "hold:"+o.id)
+	}
+	if o.fate == releases {
+		for _, key := range slices.Concat(o.seats[:], p.claims(o)) {
+			words = append(words, "DEL", key)
+		}
+		return words
+	}
+	for _, seat := range o.seats {
+		words = append(words, "SET", seat, "sold:"+o.id)
+	}
+	for _, claim := range p.claims(o) {
+		words = append(words, "PERSIST", claim)
+	}
+	return words
+}

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// A report is the figures of one sale. Times are in milliseconds, and count from when each request fell due.
+type report struct {
+	Client  string `json:"client"`
+	Offered int    `json:"offered_per_s"`
+	// Won counts the holds that were answered while orders were still arriving.
+	Won     int     `json:"won_per_s"`
+	HoldP50 float64 `json:"hold_p50"`
+	HoldP99 float64 `json:"hold_p99"`
+	HoldMax float64 `json:"hold_max"`
+	// These two are of all holds of the show that sells out, won or refused, before and after its first "too few".
+	BeforeSellOutP99 float64 `json:"before_sell_out_p99"`
+	AfterSellOutP99  float64 `json:"after_sell_out_p99"`
+	RefusalP99       float64 `json:"refusal_p99"`
+	FollowUpP99      float64 `json:"follow_up_p99"`
+	MapAgeP99        float64 `json:"map_age_p99"`
+	GeneratorLagP99  float64 `json:"generator_lag_p99"`
+	// MicrosPerRequest is the CPU time of the nodes and the gateway, for each hold, payment and release that was answered.
+	MicrosPerRequest int            `json:"cpu_us_per_request"`
+	Unanswered       int            `json:"unanswered"`
+	Errors           map[string]int `json:"errors,omitempty"`
+}
+
+func quantile(times []time.Duration, q float64) float64 {
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return math.Round(times[int(q*float64(len(times)-1))].Seconds()*1e5) / 100
+}
+
+func (s *sale) report(length, cpu time.Duration) report {
+	var wins, refusals, followUps, before, after, lags []time.Duration
+	r, soldOut, wonInTime := report{Errors: s.errors}, false, 0
+	for i := range s.orders {
+		o := &s.orders[i]
+		switch hold := &o.hold; {
+		case hold.won():
+			if wins = append(wins, hold.waited()); hold.answered <= length {
+				wonInTime++
+			}
+		case hold.refused():
+			refusals, soldOut = append(refusals, hold.waited()), soldOut || hold.reply[1] == poolClause
+		default:
+			r.Unanswered++
+			continue
+		}
+		if lags = append(lags, o.hold.sent-o.hold.due); o.show == 0 && soldOut {
+			after = append(after, o.hold.waited())
+		} else if o.show == 0 {
+			before = append(before, o.hold.waited())
+		}
+		if o.followUp.inDoubt() {
+			r.Unanswered++
+		} else if o.followUp.sent != 0 {
+			followUps = append(followUps, o.followUp.waited())
+		}
+	}
+	r.Won = int(float64(wonInTime) / length.Seconds())
+	r.HoldP50, r.HoldP99, r.HoldMax = quantile(wins, 0.5), quantile(wins, 0.99), quantile(wins, 1)
+	r.BeforeSellOutP99, r.AfterSellOutP99 = quantile(before, 0.99), quantile(after, 0.99)
+	r.RefusalP99, r.FollowUpP99, r.GeneratorLagP99 = quantile(refusals, 0.99), quantile(followUps, 0.99), quantile(lags, 0.99)
+	r.MicrosPerRequest = int(cpu.Microseconds()) / max(len(wins)+len(refusals)+len(followUps), 1)
+	return r
+}
+
+func (r report) String() string {
+	line := fmt.Sprintf("%s at %d/s: won %d/s, p50 %.1f p99 %.1f max %.0f ms; sell-out p99 %.1f -> %.1f; pay %.1f; map %.0f; lag %.1f; %d µs",
+		r.Client, r.Offered, r.Won, r.HoldP50, r.HoldP99, r.HoldMax, r.BeforeSellOutP99, r.AfterSellOutP99, r.FollowUpP99, r.MapAgeP99, r.GeneratorLagP99, r.MicrosPerRequest)
+	failed := 0
+	for _, n := range r.Errors {
+		failed += n
+	}
+	if failed+r.Unanswered > 0 {
+		line += fmt.Sprintf("; %d errors, %d unanswered", failed, r.Unanswered)
+	}
+	return line
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A call is one request, with all its copies.
+type call struct {
+	// sent is when its first copy left, and is zero if none has.
+	due, sent, answered time.Duration
+	// reply is empty if no answer has come.
+	reply []int64
+}
+
+func (c *call) won() bool             { return len(c.reply) > 0 && c.reply[0] == 1 }
+func (c *call) refused() bool         { return len(c.reply) == 2 && c.reply[0] == 0 }
+func (c *call) inDoubt() bool         { return c.sent != 0 && len(c.reply) == 0 }
+func (c *call) waited() time.Duration { return c.answered - c.due }
+
+// A sale plays a plan.
+type sale struct {
+	*plan
+	send  sender
+	began time.Time
+
+	mu sync.Mutex
+	// errors counts the copies that failed, by the first words of their errors.
+	errors map[string]int
+}
+
+func (s *sale) now() time.Duration { return time.Since(s.began) }
+
+// run returns once every order is over, or ctx has ended.
+func (s *sale) run(ctx context.Context) {
+	var fans sync.WaitGroup
+	s.began, s.errors = time.Now(), map[string]int{}
+	for i := range s.orders {
+		o := &s.orders[i]
+		if early := o.hold.due - s.now(); early > 0 && !sleep(ctx, early) {
+			break
+		}
+		fans.Go(func() {
+			if s.ask(ctx, &o.hold, s.holdCommand(o)); o.hold.won() && o.fate != walksAway && sleep(ctx, o.think) {
+				o.followUp.due = o.hold.answered + o.think
+				s.ask(ctx, &o.followUp, s.followUpCommand(o))
+			}
+		})
+	}
+	fans.Wait()
+}
+
+// ask sends a request until it is answered, as docs/baskets.md advises.
+func (s *sale) ask(ctx context.Context, c *call, words []string) {
+	c.sent = s.now()
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+		reply, err := s.send(ctx, words...)
+		if err == nil {
+			c.reply, c.answered = reply, s.now()
+			return
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		kind := strings.Fields(err.Error())
+		s.mu.Lock()
+		s.errors[strings.Join(kind[:min(len(kind), 8)], " ")]++
+		s.mu.Unlock()
+		if !sleep(ctx, pause) {
+			return
+		}
+	}
+}

@@ -157,8 +157,8 @@ func (c *Call) doAt(at *node, args []string) {
 		"TOUCH", "GETRANGE", "SUBSTR", "GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "POOL.GET",
 		"TUTTI.STAMP", "TUTTI.OPEN", "TUTTI.CHECK", "TUTTI.LOOK":
 		write = false
-	case "PING", "ECHO", "TIME", "INFO", "COMMAND", "CONFIG", "CLUSTER", "SCAN", "DBSIZE",
-		"TUTTI.CLOCK", "TUTTI.CLUSTER", "TUTTI.CROWD", "TUTTI.MAP", "TUTTI.PEERS", "TUTTI.ROLE":
+	case "PING", "ECHO", "TIME", "INFO", "COMMAND", "CONFIG",
+		"TUTTI.CLOCK", "TUTTI.CROWD", "TUTTI.MAP", "TUTTI.PEERS", "TUTTI.ROLE":
 		write, key = false, len(args)
 	case "EVAL", "EVALSHA":
 		key = 3
@@ -170,8 +170,12 @@ func (c *Call) doAt(at *node, args []string) {
 		c.describe(kindOther, false, name)
 		c.invalid = fmt.Errorf("%s would hold up a shared connection: use Client.Wait or Client.Watch", name)
 		return
+	case "SCAN", "DBSIZE", "FLUSHALL", "FLUSHDB", "CLUSTER":
+		c.describe(kindOther, false, name)
+		c.invalid = fmt.Errorf("%s is served only by a gateway: send it there, or list the keys with Client.Scan", name)
+		return
 	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT",
-		"TUTTI.AGAIN", "TUTTI.BY", "TUTTI.GROUP", "TUTTI.RELAY", "TUTTI.REPLAY", "TUTTI.TUNNEL", "TUTTI.TUNNELLED":
+		"TUTTI.AGAIN", "TUTTI.BY", "TUTTI.GROUP", "TUTTI.HELLO", "TUTTI.RELAY", "TUTTI.REPLAY", "TUTTI.TUNNEL", "TUTTI.TUNNELLED":
 		c.describe(kindOther, false, name)
 		c.invalid = fmt.Errorf("%s needs a connection of its own: use CompareAndSet, or a Redis client", name)
 		return
@@ -179,8 +183,7 @@ func (c *Call) doAt(at *node, args []string) {
 	c.describe(kindOther, write, args[0])
 	c.pinned = at
 	if at == nil && concernsOneNode(args) {
-		c.invalid = fmt.Errorf("%s would answer for one node, and not for the cluster: name the node with Client.DoAt, "+
-			"or send SCAN, DBSIZE and FLUSHALL to a gateway, where they cover all keys", strings.ToUpper(args[0]))
+		c.invalid = fmt.Errorf("%s would answer for one node, and not for the cluster: name the node with Client.DoAt", strings.ToUpper(args[0]))
 		return
 	}
 	c.slot = 0
@@ -197,7 +200,7 @@ func (c *Call) doAt(at *node, args []string) {
 // the same digest everywhere, and a node that lacks the script says so.
 func concernsOneNode(args []string) bool {
 	switch strings.ToUpper(args[0]) {
-	case "SCAN", "DBSIZE", "INFO", "FLUSHALL", "FLUSHDB":
+	case "INFO":
 		return true
 	case "SCRIPT":
 		return len(args) > 1 && !strings.EqualFold(args[1], "LOAD")
@@ -206,11 +209,8 @@ func concernsOneNode(args []string) bool {
 }
 
 func (c *Call) describe(k kind, write bool, name string) {
-	if c.kind >= kindRelay {
-		c.relay = Relay{}
-	}
 	if c.kind >= kindOther {
-		c.named = nil
+		c.relay, c.named = Relay{}, nil
 	}
 	c.kind, c.write, c.slot, c.argc, c.invalid, c.pinned = k, write, -1, 0, nil, nil
 	c.request, c.Items = c.request[:0], c.Items[:0]

@@ -33,7 +33,7 @@ import (
 type Options struct {
 	// Addrs is the cluster's address, NAME@HOST:PORT,HOST:PORT, whole or split at its commas. `tutti init` and
 	// `tutti status` print it. One host that answers is enough. The client never uses a cluster of another name,
-	// so it does not follow a restore. On loopback the name may be left out: see AcceptName.
+	// so it does not follow a restore. Only a cluster of `tutti dev` lets the name be left out.
 	Addrs []string
 	// Replay has the client served by keys that are closed until `tutti open`. That takes the admin password, if there
 	// are any. It gains no speed, and is off because an application could sell those seats again. Set it only in the
@@ -42,10 +42,6 @@ type Options struct {
 	// SameCluster is for a proxy that has a client for each set of credentials. If it is set, the new
 	// client uses whichever cluster that one does, and ignores Addrs.
 	SameCluster *Client
-	// AcceptName is for an address without a name. If it is set, the client uses the first cluster for whose name it
-	// returns nil. Several calls may run at once. Unless Dial is set, the default accepts the cluster that this user
-	// last found at those hosts, which it records under $XDG_STATE_HOME or ~/.local/state, and any that the user has started.
-	AcceptName func(name string) error
 	// User and Password are sent on every connection if Password is set. That takes TLS, unless
 	// Dial is set, in which case its connections are trusted to be private.
 	User, Password string
@@ -151,6 +147,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	case err = <-c.poller.first:
 		if err == nil {
 			tcp.ReserveDescriptors() // The first calls will dial many nodes at once.
+			go c.poller.followMembers()
 			return c, nil
 		}
 	case <-ctx.Done():
@@ -222,13 +219,13 @@ func (c *Client) CompareAndDelete(ctx context.Context, items ...Item) error {
 // Do runs any other command, such as Do(ctx, "INCR", "sold"), on the leader of its keys and
 // with the same guarantees. The reply is nil, an int64, a string or a []any of these. Commands
 // that change the state of a connection, such as MULTI, are rejected: connections are shared.
-// So are SCAN, DBSIZE, INFO and all of SCRIPT but LOAD, which would answer for one node only.
+// So are INFO and all of SCRIPT but LOAD, which would answer for one node only. For SCAN, use [Client.Scan].
 // CAS.DO, MGET, EXISTS, MSET, MSETNX, DEL and UNLINK may have keys in up to 64 slots.
 func (c *Client) Do(ctx context.Context, args ...string) (any, error) {
 	return c.do(ctx, nil, args)
 }
 
-// DoAt is Do on one node, for commands such as SCAN and INFO. It follows no redirection.
+// DoAt is Do on one node, for commands such as INFO. It follows no redirection.
 func (c *Client) DoAt(ctx context.Context, addr string, args ...string) (any, error) {
 	return c.do(ctx, c.node(addr), args)
 }

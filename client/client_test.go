@@ -74,8 +74,8 @@ func TestRequestEncoding(t *testing.T) {
 func TestDo(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		c, ctx := f.dial(Options{}), t.Context()
-		f.nodes[2].on("SCAN", func() string { return "*3\r\n+OK\r\n:-7\r\n*2\r\n$1\r\na\r\n$-1" })
-		reply, err := c.DoAt(ctx, f.nodes[2].addr, "SCAN", "0")
+		f.nodes[2].on("INFO", func() string { return "*3\r\n+OK\r\n:-7\r\n*2\r\n$1\r\na\r\n$-1" })
+		reply, err := c.DoAt(ctx, f.nodes[2].addr, "INFO")
 		if want := []any{"OK", int64(-7), []any{"a", nil}}; err != nil || !reflect.DeepEqual(reply, want) {
 			t.Fatalf("got %v, %v", reply, err)
 		}
@@ -92,7 +92,7 @@ func TestDo(t *testing.T) {
 func TestOneNodesAnswerNeverPassesForTheClusters(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(Options{})
-		for _, command := range []string{"SCAN 0", "DBSIZE", "INFO", "SCRIPT exists abc", "SCRIPT FLUSH"} {
+		for _, command := range []string{"INFO", "SCRIPT exists abc", "SCRIPT FLUSH"} {
 			args := strings.Fields(command)
 			for _, n := range f.nodes {
 				n.on(args[0], func() string { return ":7" })
@@ -102,6 +102,11 @@ func TestOneNodesAnswerNeverPassesForTheClusters(t *testing.T) {
 			if reply, err := c.DoAt(t.Context(), f.nodes[1].addr, args...); reply != int64(7) {
 				t.Errorf("%s at one node gave %v, %v", command, reply, err)
 			}
+		}
+		for _, command := range []string{"SCAN", "DBSIZE"} {
+			f.nodes[1].on(command, func() string { return ":7" })
+			_, err := c.DoAt(t.Context(), f.nodes[1].addr, command)
+			expect(t, err, ErrNotApplied)
 		}
 	})
 }
@@ -183,15 +188,23 @@ func TestQueueIsBoundedAndCloseEndsEveryCall(t *testing.T) {
 	})
 }
 
-func TestIdleClientIsSilent(t *testing.T) {
+func TestAnIdleClientOnlyFollowsTheMembers(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(Options{})
 		expect(t, hold(t.Context(), c, "a"))
 		polls := f.count("TUTTI.MAP", 0, 1, 2)
 		time.Sleep(time.Hour)
 		synctest.Wait()
-		if c.sweeper.awake.Load() || f.count("TUTTI.MAP", 0, 1, 2) != polls {
-			t.Fatal("an idle client ticks or polls")
+		if polls = f.count("TUTTI.MAP", 0, 1, 2) - polls; polls > 2*int(time.Hour/refreshEvery) || f.dials > 1+len(f.nodes) {
+			t.Fatalf("an idle client has polled %d times, and dialled %d", polls, f.dials)
+		}
+		for range 3 { // It may be in the middle of a poll.
+			if c.sweeper.awake.Load() {
+				time.Sleep(3 * tick)
+			}
+		}
+		if c.sweeper.awake.Load() {
+			t.Fatal("an idle client ticks")
 		}
 		expect(t, hold(t.Context(), c, "b"))
 		if n := f.count("CAS.SET", 0); n != 2 {

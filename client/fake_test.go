@@ -260,6 +260,9 @@ func (n *fakeNode) handle(args []string) string {
 		startBy, _ = strconv.ParseInt(args[2], 10, 64)
 		args = args[3:]
 	}
+	if args[0] == "TUTTI.AGAIN" {
+		args = args[2:]
+	}
 	f.mu.Lock()
 	n.seen[args[0]]++
 	n.startBy = max(n.startBy, startBy)
@@ -293,10 +296,10 @@ func (n *fakeNode) run(args []string, startBy int64) string {
 	switch {
 	case args[0] == "TUTTI.CLOCK":
 		return fmt.Sprint("*2\r\n", bulk(n.addr), "\r\n:", n.clock())
-	case args[0] == "TUTTI.CLUSTER" && len(args) > 2 && args[2] != n.who:
-		return "-CLUSTERDOWN wrong cluster: this node does not belong to " + args[2]
-	case args[0] == "TUTTI.CLUSTER":
-		return fmt.Sprint("*3\r\n", bulk(n.who), "\r\n", bulk(n.who), "\r\n:0")
+	case args[0] == "TUTTI.HELLO" && len(args) > 4 && args[4] != n.who:
+		return "-CLUSTERDOWN wrong cluster: this node does not belong to " + args[4]
+	case args[0] == "TUTTI.HELLO":
+		return "*2\r\n:1\r\n" + bulk(n.who)
 	case args[0] == "TUTTI.CROWD":
 		return fmt.Sprint(":", n.crowd)
 	case args[0] == "TUTTI.PEERS":

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/network/address"
-	"github.com/brightgate/tutti/internal/network/allegiance"
 	"github.com/brightgate/tutti/internal/network/hosts"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 )
@@ -20,10 +19,8 @@ import (
 type home struct {
 	appeal appeal
 	given  address.Cluster
-	// name is nil only if none was given, until the first node has told its own.
+	// name is nil only if none was given, until a node of `tutti dev` has told its own.
 	name atomic.Pointer[string]
-	// accept is Options.AcceptName, or its default. It may be nil.
-	accept allegiance.Accept
 	// expect has a member's name looked up before it is needed, unless the program dials for itself.
 	expect func(addr string)
 
@@ -44,11 +41,6 @@ func newHome(ctx context.Context, o Options) (*home, error) {
 	if o.Dial == nil {
 		h.expect = hosts.Known.Expect
 	}
-	if o.AcceptName != nil {
-		h.accept = func(name string, _ func() bool) error { return o.AcceptName(name) }
-	} else if o.Dial == nil {
-		h.accept = allegiance.OfCaller(given)
-	}
 	if given.Named() {
 		h.name.Store(new(given.Name.String()))
 	}
@@ -62,12 +54,7 @@ func (h *home) lastLoss() uint32 {
 }
 
 // pin takes the name to which a node has held a connection, and returns an error unless that is the client's.
-func (h *home) pin(name string, oldRelease func() bool) error {
-	if h.accept != nil && h.name.Load() == nil {
-		if err := h.accept(name, oldRelease); err != nil {
-			return err
-		}
-	}
+func (h *home) pin(name string) error {
 	h.name.CompareAndSwap(nil, &name)
 	if own := *h.name.Load(); own != name {
 		return fmt.Errorf("it belongs to cluster %s, not to %s", name, own)

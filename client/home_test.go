@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -92,10 +93,6 @@ func TestDialSaysWhyItHasNoCluster(t *testing.T) {
 				}
 			}
 		}
-		f.nodes[1].on("TUTTI.CLUSTER", func() string { return "-ERR wrong number of arguments" })
-		if _, err := f.dialAt(theirs + "@n1"); err == nil || !strings.Contains(err.Error(), "upgraded first") {
-			t.Fatalf("at a node of an earlier release, Dial gave %v", err)
-		}
 	})
 }
 
@@ -130,4 +127,43 @@ func TestEveryMemberIsLookedUpBeforeItIsNeeded(t *testing.T) {
 	if !slices.Equal(expected, []string{"n1:7379", "n2:7379"}) {
 		t.Errorf("looked up %v", expected)
 	}
+}
+
+// These are the replies of a node of 0.4.0, and of nodes that this client cannot use for other reasons.
+func TestDialGivesUpAtOnceOnANodeOfAnotherRelease(t *testing.T) {
+	for reply, want := range map[string]string{
+		"-ERR unknown command 'TUTTI.HELLO'":                            "wrong release: the node is from before 0.5.0",
+		"-CLUSTERDOWN wrong release: this node speaks protocols 2 to 3": "wrong release: this node speaks",
+		"-CLUSTERDOWN no name: the address needs the cluster's name":    "needs the cluster's name",
+	} {
+		inCluster(t, func(t *testing.T, f *fakeCluster) {
+			for _, n := range f.nodes {
+				n.on("TUTTI.HELLO", func() string { return reply })
+			}
+			began := time.Now()
+			_, err := f.dialAt(ours + "@n0,n1,n2")
+			if err == nil || !strings.Contains(err.Error(), want) || time.Since(began) > 2*pollTimeout {
+				t.Errorf("after %v, Dial gave %v", time.Since(began), err)
+			}
+			if f.count("TUTTI.MAP", 0, 1, 2) > 0 {
+				t.Error("it has gone on behind the refusal")
+			}
+		})
+	}
+}
+
+func TestAnIdleClientFollowsItsClusterToOtherMachines(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		for i, n := range f.nodes {
+			n.kill()
+			f.with(func() { n.addr = fmt.Sprintf("new%d:7379", i) })
+			n.restart()
+			f.elect(i, uint32(2+i), 0, 1, 2)
+			time.Sleep(10 * refreshEvery)
+		}
+		if _, err := c.Get(t.Context(), "seat"); err != nil {
+			t.Error(err)
+		}
+	})
 }

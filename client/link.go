@@ -6,10 +6,13 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/direct"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // link is an open socket to a node.
@@ -85,51 +88,51 @@ func (c *Client) login(ctx context.Context, n *node, p *path) (*link, error) {
 	return l, nil
 }
 
+// errOldNode is worded as a later node's refusal would be, so that it is dealt with alike.
+const errOldNode = ServerError("CLUSTERDOWN wrong release: the node is from before 0.5.0, so upgrade the cluster first; or it is not a Tutti node")
+
 func (l *link) greet(o *Options, h *home, n, via *node) error {
-	login := o.auth()
 	if via != nil {
-		if _, err := l.askAll(append(login, []string{"TUTTI.TUNNEL", n.addr})); err != nil {
+		if _, err := l.enter(o, h, via, []string{"TUTTI.TUNNEL", n.addr}); err != nil {
 			// Only the text is kept, or the calls that wait for this path would take it for their own node's verdict.
 			return fmt.Errorf("through %s: %v", via.addr, err)
 		}
 	}
-	// The name goes first, so that no other cluster judges the password. Only a login may ask what it is.
-	commands, nameAt := append(login, []string{"TUTTI.CLUSTER", n.addr}), len(login)
-	if name := h.name.Load(); name != nil {
-		commands, nameAt = append([][]string{{"TUTTI.CLUSTER", n.addr, *name}}, login...), 0
-	}
+	questions := [][]string{{"TUTTI.CLOCK"}, {"TUTTI.CROWD"}}
 	if o.Replay {
-		commands = append(commands, []string{"TUTTI.REPLAY"})
+		questions = append(questions, []string{"TUTTI.REPLAY"})
 	}
 	asked := time.Now()
-	clockAt := len(commands)
-	replies, err := l.askAll(append(commands, []string{"TUTTI.CLOCK"}, []string{"TUTTI.CROWD"}))
+	replies, err := l.enter(o, h, n, questions...)
 	l.roundTrip = time.Since(asked)
-	if refusal, ok := err.(ServerError); ok && refusal.Code() == "ERR" && len(replies) > clockAt {
-		err = nil // The last reply is only advice.
-	} else if err == nil {
-		l.crowd, _ = DecodeReply(replies[clockAt+1]).(int64)
-	}
-	if refusal, ok := err.(ServerError); ok && refusal.Code() == "ERR" && len(replies) == nameAt {
-		return fmt.Errorf("it does not check the cluster's name, so it is not a Tutti node, or one that must be upgraded first: %v", err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
-	p := parser{rest: replies[nameAt]}
-	p.array(3)
-	p.bulk()
-	name := string(p.bulk())
-	if l.clock, err = parseClock(replies[clockAt]); err != nil || p.bad {
-		return errMalformed
-	}
-	return h.pin(name, l.runsOldRelease)
+	l.crowd, _ = DecodeReply(replies[1]).(int64)
+	l.clock, err = parseClock(replies[0])
+	return err
 }
 
-// runsOldRelease reports whether the node lacks a command that came with release 0.4. Without arguments, that does nothing.
-func (l *link) runsOldRelease() bool {
-	_, err := l.askAll([][]string{{"TUTTI.AGAIN"}})
-	refusal, answered := err.(ServerError)
-	return answered && strings.Contains(refusal.Error(), "unknown command")
+// enter names the protocol and the cluster, logs in, and returns the replies to some commands that go in the same packet.
+// The name goes first, so that no other cluster judges the password.
+func (l *link) enter(o *Options, h *home, n *node, commands ...[]string) ([][]byte, error) {
+	hello := []string{"TUTTI.HELLO", strconv.Itoa(wire.OldestProtocol), strconv.Itoa(wire.NewestProtocol), n.addr}
+	if name := h.name.Load(); name != nil {
+		hello = append(hello, *name)
+	}
+	replies, err := l.askAll(slices.Concat([][]string{hello}, o.auth(), commands))
+	if refusal, _ := err.(ServerError); len(replies) == 0 && strings.HasPrefix(string(refusal), "ERR unknown command") {
+		return nil, errOldNode
+	} else if err != nil {
+		return nil, err
+	}
+	p := parser{rest: replies[0]}
+	p.array(2)
+	protocol, name := p.number(':'), string(p.bulk())
+	if p.bad || protocol < wire.OldestProtocol || protocol > wire.NewestProtocol {
+		return nil, errMalformed
+	}
+	return replies[len(replies)-len(commands):], h.pin(name)
 }
 
 // auth returns the commands that log in, which are none without a password.

@@ -19,7 +19,7 @@ func (f *fakeCluster) withOneConnection() *Client {
 func TestCallsDoNotWaitForASlowLoginBesideAnOpenConnection(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		c := f.withOneConnection()
-		f.nodes[0].on("TUTTI.CLUSTER", func() string { time.Sleep(2 * time.Second); return "" })
+		f.nodes[0].on("TUTTI.HELLO", func() string { time.Sleep(2 * time.Second); return "" })
 		if took := insist(t, c, "seat"); took > 100*ms {
 			t.Errorf("a write took %v", took)
 		}
@@ -97,7 +97,7 @@ func TestAClientThatHasGotInLeavesTheNodesToTheCrowdBehindIt(t *testing.T) {
 			f.with(func() { n.crowd = 500 })
 		}
 		// The luck of the queue has the leader keep this client waiting, while the others let it in at once.
-		f.nodes[0].on("TUTTI.CLUSTER", func() string { time.Sleep(2 * time.Second); return "" })
+		f.nodes[0].on("TUTTI.HELLO", func() string { time.Sleep(2 * time.Second); return "" })
 		time.Sleep(ms)
 		dials := f.dialsDuring(c, 4*time.Second)
 		if searches := f.count("TUTTI.PEERS", 0, 1, 2); dials > len(f.nodes) || searches > 12 {
@@ -123,13 +123,6 @@ func TestABusyClientInACrowdStillGetsItsLanes(t *testing.T) {
 				t.Errorf("after %d reads at once, that they have a connection of their own is %v", reads, own)
 			}
 		}
-	})
-}
-
-func TestANodeThatWillNotTellOfItsCrowdIsUsed(t *testing.T) {
-	inCluster(t, func(t *testing.T, f *fakeCluster) {
-		f.nodes[0].on("TUTTI.CROWD", func() string { return "-ERR unknown command" })
-		expect(t, hold(t.Context(), f.dial(Options{}), "seat"))
 	})
 }
 

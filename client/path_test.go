@@ -363,7 +363,7 @@ func TestScriptsGoRoundANodeThatTakesNoNewConnections(t *testing.T) {
 			f.with(func() {
 				leader.refusing = !onlySlow
 				leader.script = func(args []string) string {
-					if args[0] == "TUTTI.CLUSTER" && onlySlow {
+					if args[0] == "TUTTI.HELLO" && onlySlow {
 						time.Sleep(time.Second)
 					}
 					return map[string]string{"TUTTI.RELAY": "*2\r\n:0\r\n:1"}[args[0]]

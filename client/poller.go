@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/brightgate/tutti/internal/base/wait"
 )
 
 const (
@@ -29,6 +31,8 @@ const (
 	mostEager = 200 * time.Millisecond
 	// A connection that has been stalled for less than briefStall is most likely just busy.
 	briefStall = 50 * time.Millisecond
+	// A client asks for the map every refreshEvery, and after refreshesPerGuide asks another node, since its own may be cut off.
+	refreshEvery, refreshesPerGuide = time.Second, 60
 )
 
 var errNoEnsembles = errors.New("the cluster has no ensembles yet: has `tutti init` been run?")
@@ -53,7 +57,7 @@ type poller struct {
 	electingUntil       instant       // when patience ends for the latest trouble
 	shares              time.Duration // of the latest round; at least 1
 	err                 error
-	refusals            map[*node]error // of the name, the credentials or the certificate, during Dial
+	refusals            map[*node]error // of the name, the release, the credentials or the certificate, during Dial
 }
 
 // lead is a slot whose leader is sought, and the node that failed to serve it.
@@ -175,6 +179,31 @@ func (p *poller) round(b *batch, calls int) (dialling bool) {
 	return dialling
 }
 
+// followMembers keeps the list of nodes up to date until the client is closed. If only calls did that, every
+// machine that an idle client knows could be replaced, and it would never find the cluster again.
+func (p *poller) followMembers() {
+	c := p.client
+	var guide *node
+	for round := 1; wait.For(c.life, jittered(refreshEvery)); round++ {
+		if c.crowded(c.now()) {
+			continue
+		}
+		members := slices.DeleteFunc(slices.Clone(c.allNodes()), func(n *node) bool { return c.home.hasLeft(n.addr) })
+		p.mu.Lock()
+		if round%refreshesPerGuide == 0 || !slices.Contains(members, p.guide) {
+			p.guide = pick(members, guide)
+		}
+		var question *Call
+		if guide = p.guide; guide != nil && guide.poll.asked == 0 {
+			question = p.askMap(guide, false)
+		}
+		p.mu.Unlock()
+		if question != nil {
+			c.Start(question)
+		}
+	}
+}
+
 // searchDue reports whether a search may be made, and pays for it.
 func (p *poller) searchDue(now instant) bool {
 	switch {
@@ -267,7 +296,7 @@ func (p *poller) failed(n *node, err error) {
 		p.guide = nil
 	}
 	refusal, answered := errors.AsType[ServerError](err)
-	if !incurable(err) && !refusal.foreign() || p.client.routes.Load() != nil {
+	if !incurable(err) && !refusal.mismatch() || p.client.routes.Load() != nil {
 		return
 	}
 	// A node judges the password only once it has accepted the name, so it speaks for the cluster. Any other
@@ -278,7 +307,7 @@ func (p *poller) failed(n *node, err error) {
 		// A node that is cut off may not have heard of a new user. Each that is asked costs a handshake.
 		enough = min((nodes+1)/2, 3)
 	}
-	if answered && !refusal.foreign() && len(p.refusals) >= enough || len(p.refusals) == nodes {
+	if answered && !refusal.mismatch() && len(p.refusals) >= enough || len(p.refusals) == nodes {
 		p.settleDial(err)
 	}
 }
@@ -316,7 +345,7 @@ func (p *poller) askMap(n *node, evenIfSeen bool) *Call {
 		}
 		etag, members, offered, err := p.parseMap(reply)
 		if err == nil {
-			n.poll.etag = etag
+			n.poll.etag, p.guide = etag, cmp.Or(p.guide, n)
 			p.client.home.noteMembers(members)
 			p.merge(n, offered)
 		}

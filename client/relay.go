@@ -1,11 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
-	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/prefetch"
@@ -35,10 +33,6 @@ type Relay struct {
 	Costly bool
 	// Survey is for questions about whole ensembles, which share a connection with nothing else.
 	Survey bool
-	// Hasty ends the call at the first CLUSTERDOWN, where others wait for the ensemble until their deadline.
-	Hasty bool
-	// Announcement, unless empty, is a reply to TUTTI.ANNOUNCE. The call ends if a node finds it void, or does not know the command.
-	Announcement string
 	// Bundle, unless empty, takes the place of Encoded, Args and Commands. It has up to 255 reads of any slots
 	// with the same leader as Slot. They are never sent again: refusals are handed over, and the call fails as soon
 	// as its node seems to have.
@@ -85,14 +79,6 @@ func joinBundles(replies [][]byte, counts []uint8) (joined [][]byte, early int) 
 	return append(joined, replies...), 0
 }
 
-// void begins the refusal of a write whose announcement no longer stands.
-const void = "TRYAGAIN void:"
-
-// endsAt reports whether a refusal that may pass ends the call all the same.
-func (r *Relay) endsAt(refusal ServerError) bool {
-	return r.Hasty && refusal.Code() == "CLUSTERDOWN" || strings.HasPrefix(string(refusal), void)
-}
-
 func (r *Relay) mayWait() bool { return r.Costly || r.Survey }
 
 // Groups is how many groups a proxy may sort its callers into.
@@ -115,12 +101,7 @@ type Sender interface {
 
 // Relay makes c a call that passes commands on. Its result is Replies.
 func (c *Call) Relay(r Relay) {
-	if r.Announcement == "" {
-		c.describe(kindRelay, r.Writes > 0, "TUTTI.RELAY")
-	} else {
-		c.describe(kindRelay, r.Writes > 0, "TUTTI.ANNOUNCED")
-		addArg(c, r.Announcement)
-	}
+	c.describe(kindRelay, r.Writes > 0, "TUTTI.RELAY")
 	protocol := "2"
 	if r.RESP3 {
 		protocol = "3"
@@ -156,9 +137,6 @@ func (c *Call) splitReplies(reply []byte) (ServerError, bool) {
 	if c.isBundle() {
 		c.split(&parser{rest: reply})
 		return "", false
-	}
-	if c.relay.Announcement != "" && bytes.HasPrefix(reply, []byte("-ERR unknown command")) {
-		return void + " this node knows no announcements", true
 	}
 	if c.relay.Commands == 1 && !c.relay.mayWait() {
 		c.Replies = append(c.Replies, reply)

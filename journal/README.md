@@ -5,6 +5,8 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 
 | Release 0.5.0 | |
 |---|---|
+| [one-door](one-door.md) | why nodes serve only gateways and Go clients that name the cluster; the greeting; idle callers |
+| [no-watch](no-watch.md) | why `WATCH` is always refused |
 | [heartbeats-dated-by-arrival](heartbeats-dated-by-arrival.md) | why four seeds made holds late, and when a heartbeat may set a follower's clock |
 | [crowds-of-subscribers](crowds-of-subscribers.md) | admitting 2,000 subscribers to one watch; who pays for a new one |
 | [three-packages](three-packages.md) | splitting `kv` into the table, transactions and marks; why two caps on size were removed |

@@ -19,7 +19,7 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 
 func TestBestAvailable(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4, Lease: 2 * time.Second})
-	c, err := client.Dial(devtest.Context(t), client.Options{Addrs: cluster.Addrs(), Timeout: time.Minute})
+	c, err := client.Dial(devtest.Context(t), client.Options{Addrs: cluster.Address(), Timeout: time.Minute})
 	devtest.Must(t, err)
 	defer c.Close()
 	t.Run("agrees with a search of every place", func(t *testing.T) { testAgainstSearch(t, c) })

@@ -12,7 +12,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/operate"
-	"github.com/brightgate/tutti/internal/network/allegiance"
 	"github.com/brightgate/tutti/internal/network/auth"
 )
 
@@ -35,7 +34,7 @@ func (c *connection) addFlags(flags *pflag.FlagSet) {
 
 // addAddrFlag leaves the commas to address.ParseCluster. A StringSlice would read the value as CSV, and drop all but its first line.
 func addAddrFlag(flags *pflag.FlagSet, addr *[]string) {
-	flags.StringArrayVar(addr, "addr", []string{defaultAddr}, "the cluster's `address`, NAME@HOST:PORT,HOST:PORT; on loopback, and for init and restore, without NAME@")
+	flags.StringArrayVar(addr, "addr", []string{defaultAddr}, "the cluster's `address`, NAME@HOST:PORT,HOST:PORT; NAME@ may be left out for init, restore and status, and at a cluster of \"tutti dev\"")
 }
 
 func (c *connection) credentials() (auth.Client, error) {
@@ -67,6 +66,7 @@ func operatorCommand(cmd *cobra.Command, run operation) *cobra.Command {
 		if err := o.Client.Given().CheckName(ctx); err != nil {
 			return err
 		}
+		o.Client.NeedsName = true
 		return run(ctx, o, args)
 	})
 }
@@ -87,9 +87,6 @@ func namelessCommand(cmd *cobra.Command, run operation) *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		if client.Given().CheckName(cmd.Context()) == nil {
-			client.AcceptName = allegiance.OfCaller(client.Given())
-		}
 		defer rememberHosts(conn.addrs, slog.New(slog.DiscardHandler))()
 		return run(cmd.Context(), operate.Operator{Client: client, Out: cmd.OutOrStdout(), Reread: conn.reread}, args)
 	}

@@ -27,7 +27,7 @@ as it was. Once every ensemble is serving, DIR/nodes.json lists each node's pid 
 command that starts it again. Nodes that die are not restarted. Ctrl-C stops them all.
 
 A gateway runs in this process. Point any Redis client at the address that is printed.
-FLUSHALL works on this cluster, and on no other.`,
+Unlike any other cluster, this one allows FLUSHALL, and addresses without its name.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runDev(cmd, cfg, gatewayAddr) },
 	}
@@ -89,8 +89,8 @@ func runDev(cmd *cobra.Command, cfg devcluster.Config, gatewayAddr string) error
 		how = "resumed"
 	}
 	first := c.Nodes()[0]
-	fmt.Fprintf(cmd.OutOrStdout(), "ready: %d nodes %s in %s\n  gateway  %s  (for any Redis client)\n  nodes    %s  (for the Go client and tutti's commands)\n  console  %s/\n",
-		len(c.Live()), how, c.Dir(), g.Addrs()[0], first.Addr, first.URL)
+	fmt.Fprintf(cmd.OutOrStdout(), "ready: %d nodes %s in %s\n  gateway  %s  (for any Redis client)\n  nodes    %s  (for the Go client and tutti's commands)\n  name     %s  (any other cluster needs it before the nodes, as NAME@HOST:PORT)\n  console  %s/\n",
+		len(c.Live()), how, c.Dir(), g.Addrs()[0], first.Addr, c.Name(), first.URL)
 	for _, n := range c.Nodes() {
 		go func() {
 			if _ = n.Wait(ctx); ctx.Err() == nil {
@@ -117,7 +117,7 @@ func devGatewayAddrs(cmd *cobra.Command, chosen string) []string {
 
 // startDevGateway starts a gateway at the first of the addresses that is free.
 func startDevGateway(c *devcluster.Cluster, credentials string, addrs []string) (g *gateway.Gateway, err error) {
-	cfg := gateway.Config{Addrs: c.Addrs(), Version: version()}
+	cfg := gateway.Config{Addrs: c.Address(), Version: version()}
 	if credentials != "" {
 		caFile, _ := auth.ClientFiles(credentials, auth.Read)
 		if err := trustAuthority(context.Background(), &cfg, caFile); err != nil {

@@ -12,8 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/brightgate/tutti/internal/network/address"
-	"github.com/brightgate/tutti/internal/network/allegiance"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/redis/gateway"
 	"github.com/brightgate/tutti/internal/server"
@@ -34,6 +32,9 @@ func gatewayCommand() *cobra.Command {
 		Use:   "gateway",
 		Short: "Put one address in front of the cluster, for any Redis client",
 		Long: `Put one address in front of the cluster, for any Redis client.
+
+Redis clients reach a cluster only through a gateway. Give it the address that "tutti init"
+or "tutti status" prints, with the cluster's name.
 
 Run it beside the application. It never fails over, and answers a command within 1.5 s,
 counted from any earlier answer on that connection, or from the end of a CAS.WAIT's own time.
@@ -75,10 +76,6 @@ SIGTERM answers the commands that have been read before the gateway exits.`,
 	// because an application behind it could sell those seats again. Turn it on for a gateway of its own, which only the
 	// replay uses, and stop that before "tutti open". See journal/names.md.
 	flags.BoolVar(&f.Replay, "replay", false, "serve keys that are closed until \"tutti open\"; with passwords, only to the admin's")
-	// --keeps-watch lets any Redis client use WATCH; there is no gain to measure. It is off because the gateway then refuses
-	// all other writes. Turn it on for a second gateway, if a library cannot declare that by itself. See
-	// journal/w14-declarations-by-hand.md.
-	flags.BoolVar(&f.KeepsWatch, "keeps-watch", false, "allow WATCH from any client, and refuse every write that it does not guard")
 	// --ca, and --cert with --key, turn on TLS towards the cluster and towards callers. Its cost was measured only for
 	// nodes: 17% of the peak. They are off because they need certificates. Turn on the first if the nodes have
 	// --credentials, and the others if callers come from other machines. See journal/tls.md.
@@ -111,7 +108,6 @@ func (f *gatewayFlags) resolve(ctx context.Context) (err error) {
 	if f.Log, err = newLog(f.logFormat, f.logLevel); err != nil {
 		return err
 	}
-	f.keepToOneCluster()
 	if f.cert != "" {
 		certificate, err := auth.FollowCertificate(ctx, f.cert, f.key, f.Log)
 		if err != nil {
@@ -124,15 +120,6 @@ func (f *gatewayFlags) resolve(ctx context.Context) (err error) {
 		return nil
 	}
 	return trustAuthority(ctx, &f.Config, f.ca)
-}
-
-// keepToOneCluster stands in for the name, which an address on loopback may lack.
-func (f *gatewayFlags) keepToOneCluster() {
-	cluster, _ := address.ParseCluster(f.Addrs...) // The gateway reports what is wrong with it.
-	// No application can follow a gateway to a port that is chosen afresh.
-	if listen := cmp.Or(f.Socket, f.Listen); !cluster.Named() && !strings.HasSuffix(listen, ":0") {
-		f.AcceptName = (&allegiance.Gateway{Cluster: cluster, Listen: listen, Log: f.Log}).Accept
-	}
 }
 
 // trustAuthority has a gateway reach its cluster with TLS, and follow the authority's file until ctx ends.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/operate"
-	"github.com/brightgate/tutti/internal/network/allegiance"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
@@ -22,18 +21,13 @@ func initCommand() *cobra.Command {
 The founders are the nodes in --addr, the nodes in their --join lists, and the nodes that
 are waiting to join any of those. There must be as many as --peers.
 If init is interrupted, it is safe to run it again. It refuses a node that has been in a cluster,
-even if its data directory is empty now, unless --replace names that cluster. One that no client
-has ever reached can be founded again without that, on all of its emptied nodes.
+even if its data directory is empty now, unless --replace names that cluster.
 
 It prints the cluster's address, NAME@HOST:PORT,HOST:PORT, which every gateway, Go client
 and command then needs. The name is drawn at random, so no other cluster ever has it.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, o operate.Operator, _ []string) error {
-		err := o.Init(ctx, req)
-		if founded := o.Client.Cluster(); founded != 0 {
-			allegiance.Own(founded)
-		}
-		return err
+		return o.Init(ctx, req)
 	})
 	addInitFlags(cmd.Flags(), &req)
 	addReplaceFlag(cmd.Flags(), &req)

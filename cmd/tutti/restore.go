@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/brightgate/tutti/internal/admin/operate"
-	"github.com/brightgate/tutti/internal/network/allegiance"
 )
 
 func restoreCommand() *cobra.Command {
@@ -32,14 +31,7 @@ which start from the time of day. If most nodes' clocks are right, those are abo
 cluster used, even after the backup.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operate.Operator, args []string) error {
-		o.Client.AcceptName = nil // It uses no cluster but one that it has founded, perhaps in an interrupted run.
-		if err := o.Restore(ctx, args[0], options); err != nil || options.Check {
-			return err
-		}
-		// The cluster is closed until the operator has replayed its sales. A gateway that is not freed says what to do.
-		_ = allegiance.FreeGateways(o.Client.Given())
-		allegiance.Own(o.Client.Cluster())
-		return nil
+		return o.Restore(ctx, args[0], options)
 	})
 	addInitFlags(cmd.Flags(), &options.InitRequest)
 	for _, setting := range []string{"ensembles", "peers", "lease", "heal-after", "resume-after"} {

@@ -30,7 +30,7 @@ func serveCommand() *cobra.Command {
 		Short: "Run one node",
 		Long: `Run one node. It joins the cluster that --join leads to, or waits for "tutti init".
 
-A node has one address, HOST:PORT. Clients use PORT, other nodes PORT+1 and HTTP PORT+2.
+A node has one address, HOST:PORT. Gateways and Go clients use PORT, other nodes PORT+1 and HTTP PORT+2.
 Wherever an address is asked for, HOST:PORT/PEERPORT/HTTPPORT names other ports.
 
 It remembers its cluster under $XDG_STATE_HOME, or ~/.local/state, so that "tutti init" cannot found
@@ -82,9 +82,9 @@ Exit status 78 means that starting it again will not help; the message says what
 	// is off because taking a profile is extra work for a node that has leases to keep. Turn it on to look into a slow
 	// node, as journal/the-wait.md did.
 	flags.BoolVar(&f.Pprof, "pprof", false, "serve Go's profiles at /debug/pprof/, to admins")
-	// --started-by-dev allows FLUSHALL, which applications' tests expect. It is hidden and has no variable, since on a
-	// real cluster one stray command would then lose every sale. Only "tutti dev" gives it. See journal/string-commands.md.
-	flags.BoolVar(&f.Flushable, "started-by-dev", false, "")
+	// --started-by-dev allows FLUSHALL, and callers that give no name. It is hidden and has no variable, since on a
+	// real cluster either could lose every sale. Only "tutti dev" gives it. See journal/string-commands.md.
+	flags.BoolVar(&f.Dev, "started-by-dev", false, "")
 	cobra.CheckErr(flags.MarkHidden("started-by-dev"))
 	cobra.CheckErr(flags.SetAnnotation("started-by-dev", notFromEnvironment, nil))
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")

@@ -20,7 +20,7 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 func startCluster(t *testing.T) client.Options {
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4, Lease: 2 * time.Second})
-	return client.Options{Addrs: cluster.Addrs(), Timeout: time.Minute}
+	return client.Options{Addrs: cluster.Address(), Timeout: time.Minute}
 }
 
 func openOffice(t *testing.T) BoxOffice { return dialOffice(t, startCluster(t)) }

@@ -31,9 +31,8 @@ const (
 // Client calls a cluster through whichever of its nodes answers. It keeps to the cluster that its
 // address names or, without a name, to the first that answers. It is not safe for concurrent use.
 type Client struct {
-	// AcceptName, unless it is nil, must accept the first cluster that answers at an address without a name.
-	// It is an allegiance.Accept.
-	AcceptName func(name string, oldRelease func() bool) error
+	// NeedsName has an address without a name refused, unless `tutti dev` has started the node that answers there.
+	NeedsName bool
 
 	caller rpc.Caller
 	given  address.Cluster
@@ -191,7 +190,7 @@ func (c *Client) useConnected(ctx context.Context) {
 
 // send calls the node in use. A request that changes the cluster lapses there before ctx's deadline.
 func (c *Client) send(ctx context.Context, path string, in, out any) error {
-	if err := c.acceptCluster(ctx); err != nil {
+	if err := c.requireName(ctx); err != nil {
 		return err
 	}
 	at := c.addrs[0]

@@ -59,9 +59,9 @@ func (c *Client) keepTo(cluster string) {
 // Cluster returns the id of the cluster that the client keeps to, or zero if it has yet to find one.
 func (c *Client) Cluster() meta.ClusterID { return c.caller.Cluster }
 
-// acceptCluster puts the cluster of the node in use to AcceptName, unless the client keeps to one already.
-func (c *Client) acceptCluster(ctx context.Context) error {
-	if c.AcceptName == nil || c.caller.Cluster != 0 {
+// requireName holds the node in use to NeedsName, unless the client keeps to one already.
+func (c *Client) requireName(ctx context.Context) error {
+	if !c.NeedsName || c.caller.Cluster != 0 {
 		return nil
 	}
 	var is identity
@@ -71,9 +71,8 @@ func (c *Client) acceptCluster(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	oldRelease := func() bool { return false }
-	if err := c.AcceptName(is.Cluster, oldRelease); err != nil {
-		return rpc.Refuse("%v", err)
+	if !is.Dev {
+		return rpc.Refuse("%v", address.NameNeeded(c.given.String()))
 	}
 	c.keepTo(is.Cluster)
 	return nil

@@ -58,9 +58,11 @@ type Config struct {
 	Guesses     *auth.GuessLimiter
 	// Loopback says that the node listens on loopback only.
 	Loopback bool
-	Pprof    bool
-	Version  string
-	Init     func(context.Context, InitRequest) (InitResult, error)
+	// Dev says that `tutti dev` has started the node, so that commands need no name.
+	Dev     bool
+	Pprof   bool
+	Version string
+	Init    func(context.Context, InitRequest) (InitResult, error)
 	// ReserveStamp sets aside the room on disk that the end of an upgrade needs.
 	ReserveStamp func() error
 	// Inviter returns the last member that has come looking for this node, or the zero address.

@@ -33,10 +33,12 @@ const (
 type identity struct {
 	Cluster string `json:"cluster"`
 	ID      string `json:"id"`
+	// Dev is that of Config.
+	Dev bool `json:"dev,omitzero"`
 }
 
 func (s *Server) identity(*http.Request) (identity, error) {
-	return identity{Cluster: s.cluster().String(), ID: s.cfg.Self.ID.String()}, nil
+	return identity{Cluster: s.cluster().String(), ID: s.cfg.Self.ID.String(), Dev: s.cfg.Dev}, nil
 }
 
 // runningIn returns the nodes that a request for the status knows to be running.

@@ -68,7 +68,7 @@ func BenchmarkLockHold(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	server := resp.NewServer(resp.Config{Backend: leader})
+	server := resp.NewServer(resp.Config{Backend: leader, Dev: true})
 	go server.Serve(l)
 	defer server.Shutdown(context.Background())
 
@@ -86,8 +86,7 @@ func BenchmarkLockHold(b *testing.B) {
 		trials = append(trials,
 			trial{fmt.Sprint("MSET_", keys), clean, fill},
 			trial{fmt.Sprint("DEL_", keys), fill, clean},
-			trial{fmt.Sprint("MGET_", keys), fill, manyKeys("MGET", keys, 16)},
-			trial{fmt.Sprint("WATCH_", keys), encodeRequest("HELLO", "3", "SETNAME", "keeps-watch"), manyKeys("WATCH", keys, 16)}) // MGET has left the keys.
+			trial{fmt.Sprint("MGET_", keys), fill, manyKeys("MGET", keys, 16)})
 	}
 	trials = append(trials,
 		trial{"MSET_4096_long_keys", manyKeys("DEL", 4096, 1024), manyKeys("MSET", 4096, 1024, strings.Repeat("v", 1000))},
@@ -101,9 +100,9 @@ func BenchmarkLockHold(b *testing.B) {
 		trial{"EXEC_of_4096_SETRANGE_1_MiB", nil, transaction(bytes.Repeat(encodeRequest("SETRANGE", "big", "1000000", "x"), 4096))},
 		trial{"BITOP_of_16_MiB", encodeRequest("SET", "big", megabyte), encodeRequest(append([]string{"BITOP", "AND"}, slices.Repeat([]string{"big"}, 17)...)...)},
 		trial{"EXEC_of_4096_INCRBYFLOATs", nil, transaction(bytes.Repeat(encodeRequest("INCRBYFLOAT", "f", "1e4000"), 4096))},
-		trial{"SCAN", nil, encodeRequest("SCAN", "0", "COUNT", "1000000000")},
-		trial{"SCAN_worst_pattern", manyKeys("MSET", 4096, 1024, "v"), encodeRequest("SCAN", "0", "COUNT", "1000000", "MATCH", "*"+strings.Repeat("0", 512)+"x")},
-		trial{"DBSIZE", nil, encodeRequest("DBSIZE")})
+		trial{"SCAN", nil, encodeRequest("TUTTI.SCAN", "0", "COUNT", "1000000000")},
+		trial{"SCAN_worst_pattern", manyKeys("MSET", 4096, 1024, "v"), encodeRequest("TUTTI.SCAN", "0", "COUNT", "1000000", "MATCH", "*"+strings.Repeat("0", 512)+"x")},
+		trial{"DBSIZE", nil, encodeRequest("TUTTI.COUNT", "0")})
 
 	for _, trial := range trials {
 		b.Run(trial.name, func(b *testing.B) {
@@ -113,8 +112,9 @@ func BenchmarkLockHold(b *testing.B) {
 			}
 			defer c.Close()
 			replies := bufio.NewReaderSize(c, 2<<20)
+			c.Write(encodeRequest("TUTTI.HELLO", "1", "1", l.Addr().String()))
 			run := func(request []byte) (refused float64) {
-				go c.Write(slices.Concat(request, encodeRequest("UNWATCH"), encodeRequest("PING")))
+				go c.Write(slices.Concat(request, encodeRequest("PING")))
 				for {
 					line, err := replies.ReadSlice('\n')
 					switch {

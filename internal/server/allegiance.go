@@ -2,8 +2,6 @@ package server
 
 import (
 	"errors"
-	"net"
-	"slices"
 
 	"github.com/brightgate/tutti/internal/network/allegiance"
 	"github.com/brightgate/tutti/internal/network/rpc"
@@ -20,7 +18,6 @@ func (s *server) recallCluster() error {
 	record, err := allegiance.OfNode(s.Data)
 	if err == nil {
 		s.former, err = record.Read()
-		s.formerUnused = record.Unused()
 	}
 	switch {
 	case errors.Is(err, allegiance.ErrDamaged):
@@ -34,9 +31,8 @@ func (s *server) recallCluster() error {
 }
 
 // rememberCluster comes before the node serves any client. A failure is no reason to keep a member down.
-func (s *server) rememberCluster(state *meta.State, founding bool) {
+func (s *server) rememberCluster(state *meta.State) {
 	id := state.Cluster.ID
-	allegiance.Own(id)
 	record, err := allegiance.OfNode(s.Data)
 	if err == nil {
 		err = record.Write(id)
@@ -44,50 +40,6 @@ func (s *server) rememberCluster(state *meta.State, founding bool) {
 	if err != nil && !s.Join.Named() {
 		s.warnOfForgetting(err)
 	}
-	// A restored cluster has keys that no client has written, and a directory that has gone back in time is founded twice.
-	if err == nil && founding && !s.Join.Named() && s.former != id && state.Cluster.Generation == 0 {
-		place := slices.IndexFunc(state.Nodes(), func(n *meta.Node) bool { return n.ID == s.self.ID })
-		_ = record.NoteUnused(allegiance.Unused{Cluster: id, Place: place, Founders: len(state.Nodes())}) // or else init needs --replace
-	}
-}
-
-// rememberUse comes before the node reads from any client, or admits any node.
-func (s *server) rememberUse() {
-	s.used.Do(func() {
-		if record, err := allegiance.OfNode(s.Data); err == nil {
-			if err := record.NoteUsed(); err != nil && !s.Join.Named() {
-				s.warnOfForgetting(err)
-			}
-		}
-	})
-}
-
-// A notingListener calls note before it hands out a connection.
-type notingListener struct {
-	net.Listener
-	note func()
-}
-
-func (l notingListener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	if err == nil {
-		l.note()
-	}
-	return c, err
-}
-
-// checkFormer refuses founders that have been in another cluster, unless they show between them that it never had a key.
-func checkFormer(emptied []greeting) error {
-	var words []allegiance.Unused
-	for _, g := range emptied {
-		words = append(words, g.FormerUnused)
-	}
-	for _, g := range emptied {
-		if !allegiance.NeverUsed(g.Former, words) {
-			return formerMember(g.Node.Name, g.Former)
-		}
-	}
-	return nil
 }
 
 func (s *server) warnOfForgetting(cause error) {

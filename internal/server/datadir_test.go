@@ -98,7 +98,7 @@ func TestRemovedNodeStopsAndCannotComeBack(t *testing.T) {
 	n := c.Node("n0")
 	old, err := n.Snapshot()
 	must(t, err)
-	must(t, tutti(t, "remove", n.Name, "--addr", n.Addr))
+	must(t, tutti(t, "remove", n.Name, "--addr", c.AddressOf(n)))
 	wantError(t, n.Wait(devtest.Context(t)), "exit status 78")
 	wantRefusal(t, "has been removed", n.Argv()[1:]...)
 	must(t, n.Restore(old))

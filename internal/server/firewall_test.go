@@ -66,11 +66,12 @@ func TestARejectedConnectionIsNoGroundForGivingUpData(t *testing.T) {
 		waitForNodes(t, 3, addr)
 	}
 
+	addr := named(t, inside[0])
 	reject()
 	// For a moment n0 still hears the others, and a call that is cut short looks like silence.
 	cautions := 0
 	eventually(t, func() error {
-		err := tutti(t, "recover", "--lost", "n1,n2", "--addr", inside[0])
+		err := tutti(t, "recover", "--lost", "n1,n2", "--addr", addr)
 		if err == nil {
 			t.Fatal("two running nodes of three were declared lost without --yes")
 		}
@@ -81,7 +82,7 @@ func TestARejectedConnectionIsNoGroundForGivingUpData(t *testing.T) {
 		}
 		return err
 	})
-	wantError(t, tutti(t, "recover", "--accept-data-loss", "--yes", "--addr", inside[0]), "nothing to give up")
+	wantError(t, tutti(t, "recover", "--accept-data-loss", "--yes", "--addr", addr), "nothing to give up")
 	for _, addr := range inside[1:] {
 		conn, err := net.Dial("tcp", addr)
 		must(t, err) // The node still runs.

@@ -145,7 +145,7 @@ func (s *server) survey(ctx context.Context, req admin.InitRequest) (*survey, er
 			return nil, err
 		}
 		if len(v.found) >= req.Nodes {
-			return v, checkFormer(v.emptied)
+			return v, nil
 		}
 		if !wait.For(ctx, askAnsweredEvery) {
 			return nil, rpc.Refuse("found only %d of the %d nodes expected: check that the others run, and their --join", len(v.found), req.Nodes)
@@ -165,8 +165,6 @@ type survey struct {
 	clocks       map[quorum.NodeID]clockReading
 	runs         map[quorum.NodeID]uint64
 	next, absent []address.Address
-	// emptied has the founders whose former cluster stands in the way, unless it was never used.
-	emptied []greeting
 }
 
 // founders returns the nodes that were found, ordered by id.
@@ -207,7 +205,7 @@ func (v *survey) ask(ctx context.Context, addrs []address.Address, required bool
 			if err := v.checkInviter(ctx, g); err != nil {
 				return err
 			}
-			if v.mindsFormer(g) && g.FormerUnused.Cluster != g.Former {
+			if v.mindsFormer(g) {
 				return formerMember(g.Node.Name, g.Former)
 			}
 			v.note(at, g)
@@ -247,9 +245,6 @@ func (v *survey) note(at address.Address, g greeting) {
 	if g.Node.ID == 0 {
 		v.absent = append(v.absent, at)
 		return
-	}
-	if v.mindsFormer(g) {
-		v.emptied = append(v.emptied, g)
 	}
 	v.found[g.Node.ID], v.runs[g.Node.ID] = &g.Node, g.Run
 	v.clocks[g.Node.ID] = clockReading{said: g.Time, heard: time.Now()}

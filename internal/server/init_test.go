@@ -13,9 +13,9 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func initArgs(addrs ...string) []string {
@@ -126,7 +126,7 @@ func TestInitThatDiesAfterItsCommitIsFinishedByTheFounders(t *testing.T) {
 
 	must(t, devcluster.StartAll(devtest.Context(t), nodes...))
 	wantError(t, tutti(t, initArgs(nodes[1].Addr)...), "already initialised")
-	devtest.WithoutYes(t, func() error { return tutti(t, "recover", "--lost", "slow", "--addr", nodes[0].Addr) })
+	devtest.WithoutYes(t, func() error { return tutti(t, "recover", "--lost", "slow", "--addr", named(t, nodes[0].Addr)) })
 	must(t, c.WaitServing(devtest.Context(t)))
 	for _, n := range nodes {
 		eventually(t, func() error { _, err := n.Views(t.Context()); return err })
@@ -169,7 +169,7 @@ func TestInitRefusesNodesThatAClusterIsLookingFor(t *testing.T) {
 			t.Parallel()
 			c, backup := startSeeded(t), filepath.Join(t.TempDir(), "backup")
 			sellSeats(t, c.addrs...)
-			must(t, tutti(t, "backup", backup, "--addr", c.addrs[0]))
+			must(t, tutti(t, "backup", backup, "--addr", named(t, c.addrs[0])))
 			c.kill(0, 1, 2)
 			c.startEmpty(0, 1, 2)
 			for _, seed := range c.seeds {
@@ -190,7 +190,7 @@ func TestInitRefusesNodesThatAClusterIsLookingFor(t *testing.T) {
 
 			if ending == "restore" {
 				must(t, tutti(t, "restore", backup, "--peers", "3", "--addr", strings.Join(c.seeds, ",")))
-				must(t, tutti(t, "open", "--addr", c.seeds[0]))
+				must(t, tutti(t, "open", "--addr", named(t, c.seeds[0])))
 				wantSeatsSold(t, c.seeds...)
 				return
 			}
@@ -227,17 +227,18 @@ func TestInitRefusesEmptiedNodesThatNoMemberHasReached(t *testing.T) {
 	wantError(t, tutti(t, initArgs(c.Addrs()[:3]...)...), "has been in cluster")
 }
 
-// Their data directories are at new paths, so like new machines they remember nothing. The README has this as W21.
-func TestKnownW21InitOnNewMachinesThatNoMemberHasReached(t *testing.T) {
+// Their data directories are at new paths, so like new machines they remember nothing, and init cannot tell.
+func TestNoClientUsesASecondClusterOnNewMachines(t *testing.T) {
 	t.Parallel()
 	c := startSeeded(t)
+	first := named(t, c.seeds...)
 	c.kill(0, 1, 2, 3, 4)
 	c.startEmpty(0, 1, 2)
-	var failure error
-	if tutti(t, initArgs(c.seeds...)...) == nil {
-		failure = errors.New("init succeeded again, while two members were down with their data")
+	must(t, tutti(t, initArgs(c.seeds...)...))
+	for addr, refusal := range map[string]string{first: "wrong cluster", strings.Join(c.seeds, ","): "needs the cluster's name"} {
+		_, err := client.Dial(devtest.Context(t), client.Options{Addrs: []string{addr}})
+		wantError(t, err, refusal)
 	}
-	knownbug.Expect(t, "W21", failure)
 }
 
 func TestANodeWhoseJoinHasANameFoundsAndJoinsNoOtherCluster(t *testing.T) {

@@ -139,7 +139,6 @@ func (s *server) admit(ctx context.Context, req joinRequest) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	if m.Meta().Node(req.Node.ID) == nil {
-		s.rememberUse()
 		if err := s.checkAddress(ctx, m, &req.Node); err != nil {
 			return nil, err
 		}

@@ -46,7 +46,7 @@ func TestANameBelongsToItsOwnerWhileThatLives(t *testing.T) {
 	sellSeats(t, c.Addrs()...)
 	owner, seed, elsewhere := c.Node("n2"), c.Node("n0").Addr, spareAddrs(t)[0]
 	wantRefusal(t, "belongs to a live node", serveArgs(owner.Name, newData(t), elsewhere, "--join", seed)...)
-	wantError(t, tutti(t, "recover", "--lost", owner.Name, "--addr", seed), "is running")
+	wantError(t, tutti(t, "recover", "--lost", owner.Name, "--addr", named(t, seed)), "is running")
 
 	owner.Kill()
 	wantRefusal(t, "is the address of node n2", serveArgs("n9", newData(t), owner.Addr, "--join", seed)...)

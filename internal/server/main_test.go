@@ -101,8 +101,20 @@ func waitForNodes(t *testing.T, nodes int, addrs ...string) (s *admin.Status) {
 	return s
 }
 
-func dial(t *testing.T, addrs ...string) *client.Client {
-	c, err := client.Dial(devtest.Context(t), client.Options{Addrs: addrs})
+// named returns the address of whichever cluster answers at some hosts.
+func named(t *testing.T, hosts ...string) (addr string) {
+	eventually(t, func() error {
+		s, err := statusAt(t, hosts...)
+		if err == nil {
+			addr = s.Address.Name.String() + "@" + strings.Join(hosts, ",")
+		}
+		return err
+	})
+	return addr
+}
+
+func dial(t *testing.T, hosts ...string) *client.Client {
+	c, err := client.Dial(devtest.Context(t), client.Options{Addrs: []string{named(t, hosts...)}})
 	must(t, err)
 	t.Cleanup(func() { c.Close() })
 	return c

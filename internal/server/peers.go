@@ -11,7 +11,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/network/address"
-	"github.com/brightgate/tutti/internal/network/allegiance"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/node"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -52,8 +51,7 @@ type greeting struct {
 	// Awaited is the one that its --join names.
 	Awaited meta.ClusterID `json:",omitzero"`
 	// Former is the one that it was in before it started on an empty directory.
-	Former         meta.ClusterID    `json:",omitzero"`
-	FormerUnused   allegiance.Unused `json:",omitzero"`
+	Former         meta.ClusterID `json:",omitzero"`
 	Seeds, Waiters []address.Address
 	// Inviter is, for a node in no cluster, the last member that came looking for it.
 	Inviter address.Address `json:",omitzero"`
@@ -110,7 +108,7 @@ func (s *server) greet(_ context.Context, h hello) (greeting, error) {
 	if h.Survey {
 		s.forgetWaiters()
 		g.Seeds, g.Waiters = s.Join.Nodes, slices.Collect(maps.Keys(s.waiters))
-		g.Inviter, g.FormerUnused = s.inviter, s.formerUnused
+		g.Inviter = s.inviter
 	}
 	return g, nil
 }

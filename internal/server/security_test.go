@@ -33,6 +33,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 // secured is a running cluster with credentials.
@@ -118,6 +119,9 @@ func (s secured) converse(t *testing.T, c auth.Client, commands ...string) (repl
 				return err
 			}
 			defer conn.Close()
+			if err := workload.Greet(conn, s.Name()+"@"+addr); err != nil {
+				return err
+			}
 			replies := bufio.NewReader(conn)
 			for _, command := range commands {
 				fmt.Fprintf(conn, "%s\r\n", command)
@@ -125,7 +129,7 @@ func (s secured) converse(t *testing.T, c auth.Client, commands ...string) (repl
 			}
 			if strings.HasPrefix(reply, "-MOVED") {
 				reply, redirected = earlier, true
-			} else if earlier != "" && reply != earlier || strings.Contains(reply, "NOTAPPLIED ") {
+			} else if earlier != "" && reply != earlier || strings.Contains(reply, "TRYAGAIN ") || strings.Contains(reply, "CLUSTERDOWN ") {
 				return fmt.Errorf("%s says %q, after %q", addr, reply, earlier)
 			}
 		}
@@ -144,7 +148,7 @@ func (s secured) testKeys(t *testing.T) {
 	}{
 		{auth.None, "GET seat", "-NOAUTH"},
 		{auth.None, "SET seat stolen", "-NOAUTH"},
-		{auth.None, "CLUSTER SLOTS", "-NOAUTH"},
+		{auth.None, "TUTTI.MAP", "-NOAUTH"},
 		{auth.Read, "SET seat stolen", "-NOPERM"},
 		{auth.Read, "EXISTS seat", ":0"},
 		{auth.Write, "SET seat sold", "+OK"},

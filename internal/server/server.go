@@ -19,7 +19,6 @@ import (
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/admit"
-	"github.com/brightgate/tutti/internal/network/allegiance"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/hosts"
 	"github.com/brightgate/tutti/internal/network/rpc"
@@ -27,7 +26,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/meta"
-	"github.com/brightgate/tutti/internal/redis/gateway"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/store"
 )
@@ -55,9 +53,10 @@ type Config struct {
 	MemoryLimit int64
 	DiskReserve int64
 	Pprof       bool
-	Flushable   bool
-	Version     string
-	Log         *slog.Logger
+	// Dev is as in resp.Config.
+	Dev     bool
+	Version string
+	Log     *slog.Logger
 	// Faults is nil in a release.
 	Faults Faults
 }
@@ -117,9 +116,7 @@ type server struct {
 	// runID tells this process from every other.
 	runID uint64
 	// former is the cluster that the node was in before it started on an empty directory, or zero.
-	former       meta.ClusterID
-	formerUnused allegiance.Unused
-	used         sync.Once // for rememberUse
+	former meta.ClusterID
 	// ctx ends when the process should; its cause is why.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -211,7 +208,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	defer func() { err = errors.Join(err, s.store.Close()) }()
 	s.admin = admin.NewServer(admin.Config{
 		Self: &s.self, Peers: s.caller, Credentials: s.Credentials, Guesses: s.guesses, Pprof: cfg.Pprof, Version: cfg.Version,
-		Loopback: address.Loopback(cfg.Listen.Host), Init: s.initCluster, Inviter: s.invitedBy, Log: cfg.Log,
+		Loopback: address.Loopback(cfg.Listen.Host), Dev: cfg.Dev, Init: s.initCluster, Inviter: s.invitedBy, Log: cfg.Log,
 		Store: s.store, MemoryLimit: cfg.MemoryLimit, Arrival: &s.arrival, ReserveStamp: s.reserveStamp,
 	})
 	return s.serve(ctx)
@@ -299,16 +296,15 @@ func (s *server) start(given meta.Delta) error {
 	if err != nil {
 		return err
 	}
-	founding := s.dir.Claim.Cluster == n.Meta().Cluster.ID
 	if err := s.recordMembership(n.Meta()); err != nil {
 		return errors.Join(err, n.Close())
 	}
-	s.rememberCluster(n.Meta(), founding)
+	s.rememberCluster(n.Meta())
 	m := &member{Node: n, front: s.newFront(n)}
 	s.member.Store(m)
 	s.admin.Attach(n, m.front)
 	go n.ServePeers(s.listeners.peers)
-	go m.front.Serve(notingListener{s.listeners.clients.open(), s.rememberUse})
+	go m.front.Serve(s.listeners.clients.open())
 	s.Log.Info("serving", "name", s.Name, "id", s.self.ID, "addr", s.Advertise, "cluster", n.Meta().Name(), "version", s.Version)
 	return nil
 }
@@ -328,8 +324,8 @@ func (s *server) recordMembership(state *meta.State) error {
 }
 
 func (s *server) newFront(n *node.Node) *resp.Server {
-	cfg := resp.Config{Backend: n, Log: s.Log, Version: s.Version, MaxConnections: s.shares.clients, Guesses: s.guesses, Flushable: s.Flushable}
-	cfg.FellowTLS, cfg.Embed = s.Credentials.PeerTLS(), gateway.Embed
+	cfg := resp.Config{Backend: n, Log: s.Log, Version: s.Version, MaxConnections: s.shares.clients, Guesses: s.guesses, Dev: s.Dev}
+	cfg.FellowTLS = s.Credentials.PeerTLS()
 	if s.Credentials.HasPasswords() {
 		cfg.Authenticate, cfg.AwaitUsers = s.Credentials.Authenticate, s.admin.AwaitUsers
 	}
@@ -373,7 +369,6 @@ func (s *server) leave(m *member) {
 	defer cancel()
 	s.admin.Leave()
 	m.Leave(ctx)
-	m.front.Dismiss()
 	time.Sleep(redirectGrace)
 }
 

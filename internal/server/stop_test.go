@@ -10,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 func TestShutdownOutlastsAWriteUnderALongLease(t *testing.T) {
@@ -20,7 +21,7 @@ func TestShutdownOutlastsAWriteUnderALongLease(t *testing.T) {
 	var replies *bufio.Reader
 	eventually(t, func() (err error) {
 		leader = c.Node(waitForNodes(t, 3, c.Addrs()...).Details[1].Leader)
-		conn, err = net.Dial("tcp", leader.Addr)
+		conn, err = workload.Dial(devtest.Context(t), "tcp", c.AddressOf(leader))
 		must(t, err)
 		replies = bufio.NewReader(conn)
 		fmt.Fprint(conn, "SET seat held\r\n")

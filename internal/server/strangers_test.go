@@ -63,7 +63,7 @@ func TestStrangersCannotStopANodeOrKeepOthersOut(t *testing.T) {
 	at, err := address.Parse(target.Addr)
 	must(t, err)
 	writer := s.as(t, auth.Write)
-	c, err := client.Dial(ctx, client.Options{Addrs: s.Addrs(), TLS: writer.TLS, Password: writer.Password})
+	c, err := client.Dial(ctx, client.Options{Addrs: s.Address(), TLS: writer.TLS, Password: writer.Password})
 	must(t, err)
 	defer c.Close()
 

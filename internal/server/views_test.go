@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"regexp"
 	"strings"
@@ -16,10 +15,11 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 // showsView matches every form in which a node shows a view or a revision.
-var showsView = regexp.MustCompile(`"(version|revision)": ?\d|"(lists|target|from)"|revision \d|_current_epoch|n\d,n\d|\*[1-9]\r\n\$`)
+var showsView = regexp.MustCompile(`"(version|revision)": ?\d|"(lists|target|from)"|revision \d|n\d,n\d|\*[1-9]\r\n\$`)
 
 // outputs returns all that a node will say about its cluster, by the request that asks for it.
 func outputs(t *testing.T, c *devcluster.Cluster, n *devcluster.Node) map[string]string {
@@ -41,14 +41,12 @@ func outputs(t *testing.T, c *devcluster.Cluster, n *devcluster.Node) map[string
 		out, err := c.Exec(ctx, append(strings.Fields(command), "--addr", n.Addr)...)
 		said[command] = fmt.Sprint(out, err)
 	}
-	for _, command := range []string{"CLUSTER INFO", "TUTTI.PEERS 0"} {
-		conn, err := net.Dial("tcp", n.Addr)
-		must(t, err)
-		defer conn.Close()
-		fmt.Fprintf(conn, "%s\r\nECHO #\r\n", command)
-		said[command], err = bufio.NewReader(conn).ReadString('#')
-		must(t, err)
-	}
+	conn, err := workload.Dial(ctx, "tcp", c.AddressOf(n))
+	must(t, err)
+	defer conn.Close()
+	fmt.Fprint(conn, "TUTTI.PEERS 0\r\nECHO #\r\n")
+	said["TUTTI.PEERS"], err = bufio.NewReader(conn).ReadString('#')
+	must(t, err)
 	return said
 }
 
@@ -155,7 +153,7 @@ func TestNothingShowsTheViewsOfARecoveryThatIsHalfDone(t *testing.T) {
 			t.Errorf("%s shows %q before the census", request, found)
 		}
 	}
-	_, err = c.Exec(ctx, "recover", "--accept-data-loss", "--yes", "--addr", n.Addr)
+	_, err = c.Exec(ctx, "recover", "--accept-data-loss", "--yes", "--addr", c.AddressOf(n))
 	must(t, err)
 	eventually(t, func() error {
 		if _, views, err := n.Get(ctx, "/v1/views"); !showsView.Match(views) {

@@ -78,5 +78,5 @@ func (c *conn) greet(p *Proc) bool {
 	if p == nil || p.name[0] != 'n' {
 		return true
 	}
-	return codeOf(c.call("TUTTI.CLUSTER", p.addr(), p.cluster.ownName())) == ""
+	return codeOf(c.call("TUTTI.HELLO", "1", "1", p.addr(), p.cluster.ownName())) == ""
 }

@@ -97,7 +97,7 @@ func startStubs(t *testing.T, count int) []*stubNode {
 	state := stateOf(nodes, 1)
 	for i, n := range nodes {
 		n.routes = &meta.Routes{State: state, Leaders: []meta.Route{{Node: 1, Epoch: 1}}}
-		server := resp.NewServer(resp.Config{Backend: n})
+		server := resp.NewServer(resp.Config{Backend: n, Dev: true})
 		go server.Serve(listeners[i])
 		t.Cleanup(func() { server.Shutdown(context.Background()) })
 	}

@@ -10,8 +10,6 @@ var historyBugs = []mutant{
 		[]edit{{"redis/command", "asked.first, firstOK = wire.ParseInt(args[0])", "_, firstOK = wire.ParseInt(args[0])"}}},
 	{"history-evalsha-loses-key", "a script that is sent by its digest takes its last key for an argument",
 		[]edit{{"redis/resp", "call.Args[call.Spec.Keys.First:], call.KeyCount()", "call.Args[call.Spec.Keys.First:], call.KeyCount(); if call.Spec.BySHA() && keys > 1 { keys-- }"}}},
-	{"history-exec-ignores-watch", "a transaction with a script runs although a watched key has changed",
-		[]edit{{"redis/resp", "a.watches = s.transaction.Watches", ""}}},
 	{"history-once-runs-again", "ONCE runs a request that is sent again, and gives the saved reply",
 		[]edit{{"redis/command", "out.Replay(saved)", "if found { _, _ = replyToSave(tx, &inner, run) }; out.Replay(saved)"}}},
 	{"history-exec-undoes-all", "a script that fails also takes back the earlier commands of its transaction",

@@ -24,4 +24,6 @@ var lookupBugs = []mutant{
 		[]edit{{"redis/resp", "plainSoFar = plainSoFar && p.plain()", ""}}},
 	{"lookup-outside-prefixes", "a lookup shows another user's key",
 		[]edit{{"redis/resp", "&& c.mayName(p)", ""}}},
+	{"lookup-without-greeting", "a node answers the plain reads of a caller that has named no cluster",
+		[]edit{{"redis/resp", "return c.greeted && c.role != auth.None", "return c.role != auth.None"}}},
 }

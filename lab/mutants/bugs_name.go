@@ -16,4 +16,8 @@ var nameBugs = []mutant{
 			{"protocol/core", "if rec := state.Ensemble(h.id); rec != nil && !state.Closed(rec) {", "h.known = state.Generation(); if rec := state.Ensemble(h.id); rec != nil && !state.Closed(rec) {"}}},
 	{"late-open", "a late copy of an open opens a later loss",
 		[]edit{{"protocol/root", "e.View.Generation <= max(seen, s.Cluster.Generation) && ", ""}}},
+	{"keys-without-greeting", "a node serves keys to a caller that has named no cluster",
+		[]edit{{"redis/resp", "|| !c.greeted && h.flags&greetless == 0", ""}}},
+	{"greeting-without-name", "any node takes a greeting that names no cluster",
+		[]edit{{"redis/resp", "case len(given) == 0 && dev:", "case len(given) == 0:"}}},
 }

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // watchKey does what a gateway does for WATCH, and returns the check of its EXEC.
@@ -86,19 +84,4 @@ func TestNoWatchMissesAKeyThatCameAndWent(t *testing.T) {
 			s.require(!untouched(), "the watch of round %d has missed two writes", round)
 		}
 	})
-}
-
-func TestKnownR72AWatchOfAnAbsentKeyEndsIfTheNextLeaderHasMissedAWrite(t *testing.T) {
-	t.Parallel()
-	var failure error
-	onStage(t, 3, 3, func(s *story, cast []*node) {
-		untouched := s.watchKey("free")
-		cast[1].crash()
-		s.setKey("other")
-		cast[1].boot()
-		if s.crown(cast[1]); !untouched() {
-			failure = errors.New("the watch has ended, though nobody wrote its key")
-		}
-	})
-	knownbug.Expect(t, "R72", failure)
 }

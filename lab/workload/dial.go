@@ -43,7 +43,7 @@ func Greet(conn net.Conn, addr string) error {
 	return readGreeting(bufio.NewReaderSize(conn, 128))
 }
 
-func greeting(host, name string) []string { return []string{"TUTTI.CLUSTER", host, name} }
+func greeting(host, name string) []string { return []string{"TUTTI.HELLO", "1", "1", host, name} }
 
 func readGreeting(in *bufio.Reader) error {
 	reply, err := ReadReply(in)

@@ -35,7 +35,7 @@ func (c cluster) follow(dir string, flags ...string) follower {
 	log, err := os.Create(filepath.Join(c.t.TempDir(), "follower.log"))
 	must(c.t, err)
 	defer log.Close()
-	cmd := exec.Command(devtest.Binary(c.t), "backup", "--follow", dir, "--metrics", "127.0.0.1:0", "--addr", strings.Join(c.Addrs(), ","))
+	cmd := exec.Command(devtest.Binary(c.t), "backup", "--follow", dir, "--metrics", "127.0.0.1:0", "--addr", strings.Join(c.Address(), ","))
 	cmd.Args, cmd.Stdout, cmd.Stderr = append(cmd.Args, flags...), log, log
 	must(c.t, cmd.Start())
 	f := follower{c, dir, log.Name(), sync.OnceFunc(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })}

@@ -237,6 +237,13 @@ func (o Operator) Remove(ctx context.Context, nodes []string) error {
 	for _, node := range nodes {
 		o.say("%s is removed. Its process stops by itself, and its data directory can be deleted.", node)
 	}
+	status, err := o.Client.Status(ctx, false)
+	if err != nil {
+		o.say("`tutti status` shows the cluster's address, which may have changed.")
+		return nil
+	}
+	o.say("Running gateways and Go clients follow the cluster by themselves. Put its present address in their settings, for their next start.")
+	o.printAddress(status.Address)
 	return nil
 }
 

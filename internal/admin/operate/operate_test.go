@@ -100,7 +100,7 @@ func (c cluster) wantPeers(want ...int) {
 }
 
 func (c cluster) dial() *client.Client {
-	cl, err := client.Dial(devtest.Context(c.t), client.Options{Addrs: c.Addrs()})
+	cl, err := client.Dial(devtest.Context(c.t), client.Options{Addrs: c.Address()})
 	must(c.t, err)
 	c.t.Cleanup(func() { cl.Close() })
 	return cl

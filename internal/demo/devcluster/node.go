@@ -14,9 +14,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/brightgate/tutti/internal/network/address"
-	"github.com/brightgate/tutti/internal/network/allegiance"
 )
 
 // Node is one member of a local cluster, through all its restarts.
@@ -138,8 +135,6 @@ func (n *Node) launch() (*process, error) {
 		return nil, err
 	}
 	// The node keeps its records apart from the user's, so it cannot note that its cluster is the user's own.
-	at, _ := address.ParseCluster(n.Addr)
-	allegiance.FreeCallers(at)
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err

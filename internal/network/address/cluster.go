@@ -101,8 +101,14 @@ func WithPort(text string) string {
 // Named reports whether the address has a name.
 func (c Cluster) Named() bool { return c.Name != meta.Name{} }
 
-// CheckName returns an error if the address lacks a name and leads beyond this machine. On it, whoever types the
-// address has started the cluster that answers there.
+// NameNeeded tells a caller that has given some hosts, and no name, what to do.
+func NameNeeded(hosts string) error {
+	return fmt.Errorf("the address needs the cluster's name, as in NAME@%s, since another cluster may come to answer at those hosts. "+
+		"`tutti init` and `tutti restore` have printed it. `tutti status --addr %[1]s` shows that of the cluster which answers there now: make sure that it is yours", hosts)
+}
+
+// CheckName returns an error if the address lacks a name and leads beyond this machine. Only a cluster of `tutti dev`
+// does without a name, and that is on loopback. So the mistake is known before any node has answered.
 func (c Cluster) CheckName(ctx context.Context) error {
 	remote := func(a Address) bool {
 		if a.Wildcard() || Loopback(a.Host) {
@@ -115,8 +121,7 @@ func (c Cluster) CheckName(ctx context.Context) error {
 	if c.Named() || !slices.ContainsFunc(c.Nodes, remote) {
 		return nil
 	}
-	return fmt.Errorf("the address needs the cluster's name, as in NAME@%s, since another cluster may come to answer at those hosts. "+
-		"`tutti init` and `tutti restore` have printed it. `tutti status --addr %[1]s` shows that of the cluster which answers there now: make sure that it is yours", c)
+	return NameNeeded(c.String())
 }
 
 // String returns a form that ParseCluster reads as c.

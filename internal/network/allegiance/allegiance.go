@@ -1,17 +1,15 @@
-// Package allegiance remembers which cluster a node, a gateway or a caller has used, so that none takes a second, empty
-// cluster for the first. Its records are files in the user's state directory, which outlives any data directory.
+// Package allegiance remembers which cluster a node has been in, so that `tutti init` founds no second, empty one on it.
+// Its records are files in the user's state directory, which outlives any data directory.
 // See journal/remembering-the-cluster.md.
 package allegiance
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 
 	"github.com/brightgate/tutti/internal/base/durable"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -42,13 +40,6 @@ func stateDir() (string, error) {
 	}
 	home, err := os.UserHomeDir()
 	return filepath.Join(home, ".local", "state", "tutti"), err
-}
-
-// loopbackDir returns the directory for a kind of records that go by loopback addresses.
-func loopbackDir(kind string) (string, error) {
-	dir, errDir := stateDir()
-	network, errNetwork := loopbackScope()
-	return filepath.Join(dir, kind, fileName(network)), errors.Join(errDir, errNetwork)
 }
 
 func fileName(key string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(key))) }
@@ -88,15 +79,4 @@ func (r Record) Write(id meta.ClusterID) error {
 		return err
 	}
 	return errors.Join(os.Rename(f.Name(), r.path), durable.SyncDir(dir))
-}
-
-// writeAll writes the records side by side, since each takes two syncs.
-func writeAll(records []Record, id meta.ClusterID) error {
-	errs := make([]error, len(records))
-	var writing sync.WaitGroup
-	for i, record := range records {
-		writing.Go(func() { errs[i] = record.Write(id) })
-	}
-	writing.Wait()
-	return cmp.Or(errs...)
 }

@@ -37,7 +37,6 @@ const (
 
 var (
 	errWrongPass    = wire.Errorf(wire.WrongPass, "invalid username-password pair or user is disabled.")
-	errWrongCluster = wire.Errorf(wire.ClusterDown, "wrong cluster: the password was not checked, since the nodes do not belong to the cluster that the gateway's --addr names; see its log")
 	errUsersLag     = wire.Errorf(wire.TryAgain, "the nodes that can be reached know no such user and password, but their list of users is out of date")
 	errManyAccounts = wire.Errorf(wire.TryAgain, "this gateway is serving %d users already", maxAccounts)
 )
@@ -123,47 +122,33 @@ func (a *accounts) run(ctx context.Context) {
 	}
 }
 
+// connectAnonymous tries until the account has a client, or until ctx ends.
 func (a *accounts) connectAnonymous(ctx context.Context) {
-	cluster := a.anonymous.connect(ctx, a.optionsFor("", ""), func(err error) {
-		a.cfg.Log.Warn("cannot reach the cluster yet; if it has credentials, give --ca", "error", err)
-	})
-	if cluster != nil {
-		a.pinned.Store(cluster)
-		a.cfg.Log.Info("reached the cluster")
-	}
-}
-
-// connect tries until the account has a client, which it returns, or until ctx ends. It tells warn of the first failure.
-func (a *account) connect(ctx context.Context, options client.Options, warn func(error)) *client.Client {
 	for warned := false; ctx.Err() == nil; warned = true {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
-		cluster, err := client.Dial(attempt, options)
+		cluster, err := a.dial(attempt, "", "")
 		if err == nil {
 			cancel()
-			a.client.Store(cluster)
-			return cluster
+			a.anonymous.client.Store(cluster)
+			a.pinned.Store(cluster)
+			a.cfg.Log.Info("reached the cluster")
+			return
 		}
-		a.trouble.Store(&err)
+		a.anonymous.trouble.Store(&err)
 		if !warned && ctx.Err() == nil {
-			warn(err)
+			a.cfg.Log.Warn("cannot use the cluster yet; if it has credentials, give --ca", "error", err)
 		}
 		<-attempt.Done()
 		cancel()
 	}
-	return nil
 }
 
-func (a *accounts) dial(ctx context.Context, user, password string) (*client.Client, error) {
-	return client.Dial(ctx, a.optionsFor(user, password))
-}
-
-// optionsFor keeps all accounts to one cluster, and so has every node tried that any of them knows of. Those of the
+// dial keeps all accounts to one cluster, and so has every node tried that any of them knows of. Those of the
 // configuration may be long gone.
-func (a *accounts) optionsFor(user, password string) client.Options {
+func (a *accounts) dial(ctx context.Context, user, password string) (*client.Client, error) {
 	options := client.Options{Addrs: a.cfg.Addrs, Replay: a.cfg.Replay, User: user, Password: password, TLS: a.cfg.ClusterTLS}
 	options.SameCluster, options.CurrentRootCAs = a.pinned.Load(), a.cfg.CurrentRootCAs
-	options.AcceptName = a.cfg.AcceptName
-	return options
+	return client.Dial(ctx, options)
 }
 
 // clients returns those of all accounts.
@@ -280,10 +265,11 @@ func (a *accounts) open(ctx context.Context, key [sha256.Size]byte, user, passwo
 		if lasting := lastingError(err); lasting != nil {
 			return nil, lasting
 		}
-		// The reason names nodes, and the caller is still a stranger.
 		a.cfg.Log.Warn("cannot ask the cluster about a password", "error", err)
-		if refusal := nodeError(err); refusal != nil && strings.HasPrefix(refusal.Text, "wrong cluster:") {
-			return nil, errWrongCluster
+		// The reason names nodes, and the caller is still a stranger.
+		if refusal := nodeError(err); refusal.IsMismatch() {
+			kind, _, _ := strings.Cut(refusal.Text, ":")
+			return nil, wire.Errorf(wire.ClusterDown, "%s: the password was not checked, since the gateway cannot use the nodes at its --addr; see its log", kind)
 		}
 		return nil, errNoReply
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/admission"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -19,7 +18,7 @@ import (
 // caller is one connection to the gateway. It implements resp.Upstream.
 type caller struct {
 	gateway *Gateway
-	sender  *kv.Sender
+	sender  *resp.Sender
 	source  *source
 	// account is nil until the caller has logged in. It changes only while no command is under way.
 	account *account
@@ -42,7 +41,7 @@ type caller struct {
 	order admission.Order[holder]
 }
 
-func (g *Gateway) newCaller(from netip.Addr, sender *kv.Sender, account *account, charged *fair.Account) *caller {
+func (g *Gateway) newCaller(from netip.Addr, sender *resp.Sender, account *account, charged *fair.Account) *caller {
 	c := &caller{gateway: g, source: g.sources.join(from), sender: sender, account: account, charged: charged}
 	c.connection.HungUp, c.connection.Stuck = c.hungUpBy, c.isStuck
 	return c

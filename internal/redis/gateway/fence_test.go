@@ -36,7 +36,7 @@ func (n *slowWay) Submit(requests []*kv.Request) {
 
 // gatewayTo serves a node on l, and returns a gateway in front of it.
 func gatewayTo(t *testing.T, n resp.Backend, l net.Listener) *Gateway {
-	server := resp.NewServer(resp.Config{Backend: n, Flushable: true})
+	server := resp.NewServer(resp.Config{Backend: n, Dev: true})
 	go server.Serve(l)
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
 	return startGateway(t, Config{Addrs: []string{l.Addr().String()}})
@@ -147,7 +147,15 @@ func TestACommandWaitsForAllOfAFlush(t *testing.T) {
 }
 
 func TestAFlushThatTheClusterRefusesStaysOutOfTheFence(t *testing.T) {
-	_, g, c := setUp(t)
+	t.Parallel()
+	l := listenAnywhere(t)
+	n := newTestNode(l)
+	server := resp.NewServer(resp.Config{Backend: n})
+	go server.Serve(l)
+	t.Cleanup(func() { server.Shutdown(context.Background()) })
+	g := startGateway(t, Config{Addrs: []string{n.Meta().Name().String() + "@" + n.addr}})
+	c := call(t, g)
+	c.script("EXISTS anything => 0")
 	g.takeInWrite("k").Launch(admission.Prompt)
 	c.script("FLUSHALL => ERR FLUSHALL and FLUSHDB work only...")
 }

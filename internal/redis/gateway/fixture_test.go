@@ -53,7 +53,7 @@ const lostUnapplied = ^kv.Outcome(0)
 // startNode serves on l. With passwords, which may change during the test, l should use TLS.
 func startNode(t *testing.T, l net.Listener, passwords func(user, password string) *auth.Grant) *testNode {
 	n := newTestNode(l)
-	server := resp.NewServer(resp.Config{Backend: n, Authenticate: passwords})
+	server := resp.NewServer(resp.Config{Backend: n, Authenticate: passwords, Dev: true})
 	go server.Serve(l)
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
 	return n

@@ -27,7 +27,6 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/admission"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/resp"
 )
 
@@ -37,10 +36,9 @@ const answerWithin = 1400 * time.Millisecond
 
 // Config describes a gateway. Addrs and one of Listen and Socket are required.
 type Config struct {
-	// Addrs, Replay and AcceptName are as in client.Options.
-	Addrs      []string
-	Replay     bool
-	AcceptName func(name string) error
+	// Addrs and Replay are as in client.Options.
+	Addrs  []string
+	Replay bool
 	// ClusterTLS is set for a cluster with credentials. Callers must then log in with its passwords.
 	ClusterTLS *tls.Config
 	// CurrentRootCAs is as in client.Options.
@@ -58,8 +56,6 @@ type Config struct {
 	Insecure bool
 	// Advertise is the HOST:PORT that cluster clients are told. By default it is the one they reached.
 	Advertise string
-	// KeepsWatch lets every caller use WATCH, and lets none write without it.
-	KeepsWatch bool
 
 	Log     *slog.Logger
 	Version string
@@ -79,9 +75,6 @@ type Gateway struct {
 	sources   sources
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
-	// inNode is set for the gateway inside a node, which announces its writes and is client.Relay.Hasty. A node's clients have
-	// short timeouts, and replies come in order, so there a command must not wait for an ensemble that is down.
-	inNode bool
 
 	// stoppedAt is nil until Stop.
 	stoppedAt      atomic.Pointer[time.Time]
@@ -113,7 +106,7 @@ func Start(cfg Config) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.front = resp.NewServer(resp.Config{Gateway: door{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections, Ledger: ledger, KeepsWatch: cfg.KeepsWatch})
+	g.front = resp.NewServer(resp.Config{Gateway: door{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections, Ledger: ledger})
 	if err := g.front.Sockets.Blind(g.listeners.callers[0].Addr()); err != nil {
 		cfg.Log.Warn("a hang-up that is stuck behind a long pipeline is seen late; allow the gateway AF_NETLINK sockets", "error", err)
 	}
@@ -174,7 +167,7 @@ func (g *Gateway) answerBy(from time.Time) time.Time {
 type door struct{ *Gateway }
 
 // Open implements resp.Gateway.
-func (d door) Open(socket net.Conn, sender *kv.Sender, charged *fair.Account) resp.Upstream {
+func (d door) Open(socket net.Conn, sender *resp.Sender, charged *fair.Account) resp.Upstream {
 	return d.newCaller(auth.Source(socket.RemoteAddr().String()), sender, d.accounts.anonymous, charged)
 }
 

@@ -43,6 +43,9 @@ func TestItIsAClusterOfOneNodeThatPretendsNothing(t *testing.T) {
 	host, port, _ := net.SplitHostPort(g.Addrs()[0])
 	c.script(fmt.Sprintf(`
 		CLUSTER SLOTS => [[0 16383 [%s %s ...
+		CLUSTER SHARDS => [[slots [0 16383] nodes [[id 0000000000000001000000000000000000000000 port %[2]s ip %[1]s ...
+		CLUSTER NODES => 0000000000000001000000000000000000000000 %[1]s:%[2]s@0 myself,master - 0 0 1 connected 0-16383...
+		CLUSTER KEYSLOT x{c} => 7365
 		CLUSTER INFO => cluster_state:ok...
 		RENAME a b => CROSSSLOT...
 		MULTI => OK
@@ -52,54 +55,6 @@ func TestItIsAClusterOfOneNodeThatPretendsNothing(t *testing.T) {
 		SET a x => OK
 		INCR a => ERR value is not an integer or out of range
 		TUTTI.RELAY 2 100 2 AUTH secret => ERR this is a gateway...`, host, port))
-}
-
-func TestAWatchIsNeverLost(t *testing.T) {
-	n, g, other := setUp(t)
-	c := watcher(t, g)
-	transaction := func(result string) {
-		t.Helper()
-		n.inTurn(kv.Moved, kv.Electing)
-		c.send("MULTI", "INCR {k}n", "EXEC")
-		c.expect("OK", "QUEUED", result)
-	}
-	c.script("WATCH k {k}n => OK")
-	transaction("[1]")
-
-	c.script("WATCH k {k}n => OK")
-	other.script("SET k 1 => OK\nDEL k => 1")
-	transaction("nil")
-
-	other.script("SET k 1 => OK")
-	c.script("WATCH {k}absent k {k}n => OK")
-	other.script("SET k 1 => OK")
-	transaction("nil")
-
-	// The WATCH fails, and the transaction that is already behind it must not run unguarded.
-	n.inTurn(kv.Full)
-	c.send("WATCH k {k}n", "MULTI", "INCR {k}n", "EXEC")
-	c.expect("OOM...", "OK", "QUEUED", "nil")
-
-	// An error would invite the client to send the transaction again without its watch.
-	c.script("WATCH k {k}n => OK")
-	n.always(kv.NoQuorum)
-	c.send("MULTI", "INCR {k}n", "EXEC")
-	c.expect("OK", "QUEUED", "nil")
-	n.always(kv.Done)
-	c.script("WATCH k {k}n => OK")
-	transaction("[2]")
-}
-
-// watcher returns a caller who may watch.
-func watcher(t *testing.T, g *Gateway) *testCaller {
-	c := call(t, g)
-	c.script("CLIENT SETNAME keeps-watch => OK\nCLIENT SETINFO LIB-NAME some-library => OK")
-	return c
-}
-
-func TestAWatcherWritesNothingAcrossSlots(t *testing.T) {
-	_, g, _ := setUp(t)
-	watcher(t, g).script("MSET k 1 elsewhere 2 => NOWATCH...")
 }
 
 func TestScanAndDBSizeCoverEveryEnsembleThroughRefusals(t *testing.T) {
@@ -194,24 +149,6 @@ func TestAStopAnswersWhatHasBeenRead(t *testing.T) {
 	stopped := beginStop(t, g)
 	n.always(kv.Done)
 	c.expect("1", "closed")
-	must(t, <-stopped)
-}
-
-// A connection with a watch is still read after a stop has begun. The node here recovers too late for
-// the stop, but not for a command that had all its usual time.
-func TestAWatchDoesNotProlongAStop(t *testing.T) {
-	n, g, _ := setUp(t)
-	c := watcher(t, g)
-	c.script("WATCH k {k}n => OK")
-	n.always(kv.Electing)
-	stopped := beginStop(t, g)
-	recovery := time.AfterFunc(1500*time.Millisecond, func() { n.always(kv.Done) })
-	defer recovery.Stop()
-	time.Sleep(500 * time.Millisecond)
-	c.send("MULTI", "INCR k", "EXEC")
-	if c.reply() == "OK" && c.reply() == "QUEUED" && c.reply() == "[1]" {
-		t.Error("a command was still being tried 1.5 s after the stop began")
-	}
 	must(t, <-stopped)
 }
 

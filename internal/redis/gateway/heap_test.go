@@ -43,7 +43,7 @@ func startWatchedNode(t *testing.T) (*watchedNode, *Gateway) {
 	l := listenAnywhere(t)
 	n := &watchedNode{testNode: newTestNode(l), hub: watch.NewHub(func() {})}
 	n.feed, n.table = n.hub.NewFeed(quorum.EnsembleID(ensemble)), &n.tables[ensemble]
-	server := resp.NewServer(resp.Config{Backend: n})
+	server := resp.NewServer(resp.Config{Backend: n, Dev: true})
 	go server.Serve(l)
 	t.Cleanup(func() { server.Shutdown(context.Background()) })
 	go func() {

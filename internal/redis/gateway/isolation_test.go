@@ -11,9 +11,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
-	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/table"
-	"github.com/brightgate/tutti/internal/redis/command"
 )
 
 // The test's node never lets a script read, so each keeps its connection busy for a second.
@@ -78,39 +75,6 @@ func TestTheCallerWithTheMostMirrorsPaysForAShortage(t *testing.T) {
 		t.Errorf("the greedy caller got %q", got)
 	}
 	await(t, "only the polite caller's mirror is left", func() bool { return g.mirrors.memory.Lent() < 2*nodeOverhead })
-}
-
-func TestAWatchWithoutRoomStopsItsTransaction(t *testing.T) {
-	_, g, _ := setUp(t)
-	c := watcher(t, g)
-	c.send("WATCH"+strings.Repeat(" k", command.MaxKeys-2), "MULTI", "SET k 1", "MGET k k k", "EXEC", "GET k")
-	c.expect("OK", "OK", "QUEUED", "ERR the transaction is too large", "EXECABORT...", "nil")
-}
-
-func TestASecondWatchStopsItsTransaction(t *testing.T) {
-	_, g, _ := setUp(t)
-	c := watcher(t, g)
-	c.send("WATCH"+strings.Repeat(" k", command.MaxKeys-2), "WATCH k k k", "MULTI", "SET k 1", "EXEC", "GET k")
-	c.expect("OK", "NOWATCH...", "OK", "QUEUED", "EXECABORT...", "nil")
-}
-
-func TestNoFailedWatchLetsItsTransactionApply(t *testing.T) {
-	n, g, _ := setUp(t)
-	c := watcher(t, g)
-	transaction := func(watch, refusal string) {
-		t.Helper()
-		c.send(watch, "MULTI", "SET k 1", "EXEC")
-		c.expect(refusal, "OK", "QUEUED", "nil")
-		n.inTurn()
-		c.script("GET k => nil")
-	}
-	transaction("WATCH", "ERR wrong number...")
-	transaction("WATCH k other", "CROSSSLOT...")
-	transaction("WATCH {k}"+strings.Repeat("x", table.MaxKeyBytes), "ERR a key may hold...")
-	transaction("WATCH"+strings.Repeat(" k", command.MaxKeys+1), "ERR a command may name...")
-	transaction("TUTTI.BY clock 1 WATCH k", "ERR this is a gateway...")
-	n.always(kv.NoQuorum)
-	transaction("WATCH k", "NOTAPPLIED too few...")
 }
 
 // A node would answer this by closing the connection, which carries other callers' large writes.

@@ -60,8 +60,7 @@ type line struct {
 	costly bool
 	place  permit
 	// launched is a time by which the writes of the run had been cleared.
-	launched   mono.Time
-	announcing announcing
+	launched mono.Time
 
 	call    client.Call
 	encoded []byte
@@ -97,7 +96,6 @@ func (l *line) free() {
 	l.answered, l.justAnswered = time.Time{}, false
 	l.obstacle = nil
 	l.costly = false
-	l.announcing = announcing{}
 	spareLines.Put(l)
 }
 
@@ -215,7 +213,6 @@ func (l *line) failHopeless(now time.Time) {
 }
 
 func (l *line) fail(f *resp.Forwarded, err *wire.Error) {
-	l.announcing.token = ""
 	l.caller.gateway.fail(f, l.answered, err)
 }
 
@@ -238,18 +235,9 @@ func (l *line) prepare(now time.Time) bool {
 	if l.call.Timeout <= 0 {
 		return false
 	}
-	if l.caller.gateway.inNode && first.Writes && l.announcing.token == "" {
-		l.prepareAnnouncement()
-		return true
-	}
 	relay := client.Relay{Slot: l.turn.Slot, Encoded: first.Encoded, RESP3: first.RESP3, ReplyLimit: first.ReplyLimit, Sender: l}
-	relay.Costly, relay.Hasty = l.costly, l.caller.gateway.inNode
-	relay.Announcement, l.announcing.token = l.announcing.token, ""
-	commands := l.waiting
-	if relay.Announcement != "" {
-		commands = commands[:l.announcing.covers]
-	}
-	l.length, l.writes = l.launchRun(commands)
+	relay.Costly = l.costly
+	l.length, l.writes = l.launchRun()
 	if l.length == 0 {
 		return false
 	}
@@ -292,12 +280,12 @@ func nextRun(commands []*resp.Forwarded) []*resp.Forwarded {
 }
 
 // launchRun launches as much of the next run as the fence lets go. It returns the number of commands, and how many of those write.
-func (l *line) launchRun(commands []*resp.Forwarded) (length, writes int) {
+func (l *line) launchRun() (length, writes int) {
 	pace := admission.Prompt
 	if l.costly {
 		pace = admission.Slow
 	}
-	for _, f := range nextRun(commands) {
+	for _, f := range nextRun(l.waiting) {
 		if !f.Ticket.Launch(pace) {
 			break
 		}
@@ -322,10 +310,6 @@ func (l *line) Prefetch() {
 
 // ended acts on the result of a run.
 func (l *line) ended() {
-	if l.announcing.asked {
-		l.announced()
-		return
-	}
 	if l.place.taken() {
 		cost := l.call.Cost
 		if l.call.Err != nil {
@@ -363,7 +347,7 @@ func (l *line) gotReplies(replies [][]byte) {
 		if sent.Fate == admission.Unknown {
 			l.fail(l.waiting[i], errUnknown)
 		} else {
-			l.justAnswered, l.announcing.tries = true, 0
+			l.justAnswered = true
 			l.caller.gateway.reply(l.waiting[i], replies[i])
 		}
 	}
@@ -412,11 +396,7 @@ func (l *line) makeRoom(tooBig *wire.Error) {
 // is up, unless the reason will last.
 func (l *line) notSent(err error) {
 	l.obstacle = err
-	lasting := lastingError(err)
-	if refusal := nodeError(err); l.caller.gateway.inNode && refusal != nil && refusal.Code == wire.ClusterDown {
-		lasting = refusal
-	}
-	if lasting != nil {
+	if lasting := lastingError(err); lasting != nil {
 		l.failWhere(func(*resp.Forwarded) *wire.Error { return lasting })
 	}
 	now := time.Now()

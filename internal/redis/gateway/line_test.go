@@ -109,20 +109,16 @@ func TestAWriteInDoubtGainsNoTimeBeyondHalfOfItsKeep(t *testing.T) {
 }
 
 func TestAPipelineOnADeadEnsembleTakesOneTimeoutInAll(t *testing.T) {
-	n, g, c := setUp(t)
-	w := watcher(t, g)
+	n, _, c := setUp(t)
 	n.always(kv.NoQuorum)
 	began := time.Now()
-	var commands, watches []string
+	var commands []string
 	for range 20 {
 		commands = append(commands, "GET k", "SET k 1", "EXISTS k", "DBSIZE")
-		watches = append(watches, "GET k", "WATCH k", "EXISTS k", "DBSIZE")
 	}
 	c.send(commands...)
-	w.send(watches...)
 	for range commands {
 		c.expect("NOTAPPLIED...")
-		w.expect("NOTAPPLIED...")
 	}
 	if took := time.Since(began); took < answerWithin || took > 10*answerWithin {
 		t.Errorf("80 commands took %v", took)

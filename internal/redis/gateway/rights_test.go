@@ -45,7 +45,7 @@ func startJudges(t *testing.T) (judges []*judge, _ *accounts) {
 		l := tls.NewListener(listenAnywhere(t), server)
 		j := &judge{testNode: newTestNode(l), id: quorum.NodeID(testNodeID + i), grant: auth.NewGrant(auth.Rights{User: "ann", Role: auth.Read})}
 		j.revision.Store(2)
-		front := resp.NewServer(resp.Config{Backend: j, Authenticate: func(_, _ string) *auth.Grant {
+		front := resp.NewServer(resp.Config{Backend: j, Dev: true, Authenticate: func(_, _ string) *auth.Grant {
 			return map[uint64]*auth.Grant{2: j.grant}[j.revision.Load()]
 		}, AwaitUsers: func(ctx context.Context) error {
 			if j.silent.Load() {

@@ -27,7 +27,7 @@ const (
 	maxScanReply = 32 << 20
 )
 
-var errMalformed = wire.Errorf(wire.Err, "a node's reply made no sense; are the gateway and the nodes of one version?")
+var errMalformed = wire.Errorf(wire.Err, "a node's reply made no sense")
 
 // surveyed is a cluster, and the time that the survey has.
 type surveyed struct {
@@ -70,7 +70,7 @@ func (s surveyed) reading(first, end int) (uses admission.Footprint) {
 
 // scanning is reading for the ensemble of a cursor.
 func (s surveyed) scanning(cursor uint64) admission.Footprint {
-	ensemble := int(min(cursor/resp.ScanPlaces, slot.Count))
+	ensemble := int(min(cursor/wire.ScanPlaces, slot.Count))
 	return s.reading(ensemble, ensemble+1)
 }
 
@@ -164,7 +164,7 @@ func (c *caller) Flush(arrived time.Time) *wire.Error {
 		}
 		return resp.FlushCluster(cluster.ensembles, func(cursors []uint64) ([]int, *wire.Error) {
 			cluster.deadline = g.answerBy(time.Now())
-			return askAll(cluster, "TUTTI.FLUSH", 1, cursors, resp.ScanPlaces)
+			return askAll(cluster, "TUTTI.FLUSH", 1, cursors, wire.ScanPlaces)
 		})
 	})
 }
@@ -220,7 +220,7 @@ func scanEnsemble(cluster surveyed, cursor uint64, options command.Args) (next u
 	var page []any
 	ended := make(chan *wire.Error, 1)
 	args := append(command.Args{[]byte("TUTTI.SCAN"), strconv.AppendUint(nil, cursor, 10)}, options...)
-	cluster.Start(question(cluster, int(cursor/resp.ScanPlaces), 0, args, func(reply []byte, err *wire.Error) {
+	cluster.Start(question(cluster, int(cursor/wire.ScanPlaces), 0, args, func(reply []byte, err *wire.Error) {
 		page, _ = client.DecodeReply(reply).([]any)
 		ended <- err
 	}))

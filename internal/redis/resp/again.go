@@ -16,7 +16,7 @@ func (l *local) again(args command.Args) *wire.Error {
 	switch {
 	case !ok || place <= 0 || place > math.MaxUint32:
 		return command.ErrInteger
-	case h != nil && h.run != nil && h != relayHandler && h.Name != "tutti.announced" && h.flags&relayable == 0:
+	case h != nil && h.run != nil && h != relayHandler && h.flags&relayable == 0:
 		return wire.Errorf(wire.Err, "TUTTI.AGAIN is only for a command on keys")
 	}
 	l.tx.Pass.Place = uint32(place)

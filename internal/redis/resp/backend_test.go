@@ -34,16 +34,15 @@ const (
 
 // fakeNode is a node that commits by itself, when flushed, unless it is stalled.
 type fakeNode struct {
-	elections uint64
-	mu        sync.Mutex
-	routes    *meta.Routes
-	tables    [fakeEnsembles]table.Table
-	erasures  table.Erasures
-	seq       table.Seq
-	waiting   []fakeRequest
-	stalled   bool
-	outcome   kv.Outcome // unless Done, the fate of every request
-	flushes   int
+	mu       sync.Mutex
+	routes   *meta.Routes
+	tables   [fakeEnsembles]table.Table
+	erasures table.Erasures
+	seq      table.Seq
+	waiting  []fakeRequest
+	stalled  bool
+	outcome  kv.Outcome // unless Done, the fate of every request
+	flushes  int
 	// mayPass is what the last Read was told.
 	mayPass bool
 	// afterRead, unless nil, is called with mu held.
@@ -63,7 +62,7 @@ type fakeRequest struct {
 
 func newFakeNode() *fakeNode {
 	state, _ := new(meta.State).Merge(meta.Delta{Records: []meta.Record{
-		&meta.Cluster{Ensembles: fakeEnsembles},
+		&meta.Cluster{ID: 1, Ensembles: fakeEnsembles},
 		&meta.Node{ID: self, ClientAddr: "10.0.0.1:7379", PeerAddr: "10.0.0.1:7380"},
 		&meta.Node{ID: other, ClientAddr: "10.0.0.2:7379", PeerAddr: "10.0.0.2:7380"},
 		&meta.Node{ID: 3, ClientAddr: "10.0.0.3:7379", State: meta.Removed},
@@ -113,7 +112,7 @@ func (n *fakeNode) Routes() (r *meta.Routes) {
 }
 
 func (n *fakeNode) basis(ensemble int) kv.Basis {
-	return kv.Basis{Epoch: 1 + n.elections, Keys: &n.tables[ensemble], Erasures: &n.erasures, Next: n.seq + 1, Now: table.Times{Wall: fakeTimeOfDay}}
+	return kv.Basis{Epoch: 1, Keys: &n.tables[ensemble], Erasures: &n.erasures, Next: n.seq + 1, Now: table.Times{Wall: fakeTimeOfDay}}
 }
 
 func (n *fakeNode) Holdings() table.Holdings {
@@ -183,8 +182,6 @@ func (n *fakeNode) run(r fakeRequest) kv.Outcome {
 		return kv.Moved
 	case r.StartBy != 0 && (r.StartBy < fakeNow || r.Incarnation != fakeIncarnation):
 		return kv.Late
-	case r.Sender != nil && !r.Sender.Connected(fakeNow):
-		return kv.HungUp
 	}
 	var tx kv.Txn
 	for range 2 {
@@ -205,7 +202,6 @@ type fixture struct {
 	*Server
 	t       testing.TB
 	node    *fakeNode
-	onward  fakeOnward
 	address string
 }
 
@@ -215,7 +211,9 @@ func start(t testing.TB, c Config) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{t: t, node: newFakeNode(), address: l.Addr().String()}
-	c.Backend, c.Embed = f.node, f.onward.embed
+	if c.Gateway == nil {
+		c.Backend = f.node
+	}
 	f.Server = NewServer(c)
 	go f.Serve(l)
 	t.Cleanup(func() {
@@ -247,7 +245,28 @@ type testClient struct {
 	r *bufio.Reader
 }
 
-func (f *fixture) dial() *testClient {
+// greeting is that of a gateway or Go client of the fake node's cluster.
+const greeting = "TUTTI.HELLO 1 1 anywhere:1 0000000000000001"
+
+// dial returns a connection that is served keys.
+func (f *fixture) dial() *testClient { return f.greet(f.connect()) }
+
+// greet sends the greeting, if the server is a node's.
+func (f *fixture) greet(c *testClient) *testClient {
+	f.t.Helper()
+	if f.isNode() {
+		c.greet()
+	}
+	return c
+}
+
+func (c *testClient) greet() {
+	c.t.Helper()
+	c.ask(greeting, "[1 0000000000000001]")
+}
+
+// connect returns a connection on which nothing has been sent.
+func (f *fixture) connect() *testClient {
 	socket, err := net.Dial("tcp", f.address)
 	if err != nil {
 		f.t.Fatal(err)

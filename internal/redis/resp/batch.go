@@ -16,15 +16,12 @@ type batch struct {
 	// started counts its requests that were submitted.
 	started  int
 	keptTurn keptTurn
-	// ran is the length of the input that has been run and not yet dropped, as of the last lookahead.
-	ran int
 }
 
 // runBatch runs every complete request in the input.
 func (c *conn) runBatch() *wire.Error {
 	c.beginBatch()
 	defer c.endBatch()
-	defer func() { c.ran = 0 }()
 	c.executor.noteInput()
 	ahead := newLookahead()
 	defer ahead.free()
@@ -50,7 +47,7 @@ func (c *conn) runBatch() *wire.Error {
 		if size == 0 {
 			break
 		}
-		rest, c.ran = rest[size:], c.ran+size
+		rest = rest[size:]
 		// Lookups and blank requests never reach answer.
 		if (len(ahead.requests) == 0 || len(ahead.lookups) > 0 && len(rest) > 0) && c.budget.member.Steps(len(ahead.lookups)) {
 			c.takeTurn(shortLine)
@@ -68,19 +65,16 @@ const shortPipeline = 4
 
 // afterReply sends what has been collected, if that is much.
 func (c *conn) afterReply() {
-	c.holding.end()
-	c.holding = nil
 	if c.queued {
 		c.started++
 	}
-	// Otherwise a crowd of pipelines would start more than can be committed in time. The Go client has a limit of its own, and
-	// shares a connection among callers, who must not wait for each other's ensembles.
-	congested := c.started >= shortPipeline && !c.smart && c.budget.member.Congested()
-	if c.replyLoan > 0 || c.replyFirst || congested && c.server.Gateway == nil {
+	if c.replyLoan > 0 || c.replyFirst {
 		c.replyFirst = false
 		c.settle()
 		c.budget.cover(&c.replyLoan, 0)
-	} else if congested && c.forwarder.writes {
+	} else if c.forwarder != nil && c.forwarder.writes && c.started >= shortPipeline && c.budget.member.Congested() {
+		// Otherwise a crowd of pipelines would start more than can be committed in time. A node need not do this, since the Go client
+		// has a limit of its own, and shares a connection among callers who must not wait for each other's ensembles.
 		c.forwarder.pace()
 	} else if c.out.Len() >= batchOutput {
 		c.breakBatch()

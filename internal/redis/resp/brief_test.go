@@ -20,6 +20,7 @@ func TestABriefScriptRunsOnASharedConnectionUnlessItMustWait(t *testing.T) {
 		defer near.Close()
 		s.admit(far)
 		c := &testClient{t: t, Conn: near, r: bufio.NewReader(near)}
+		c.greet()
 		const increment = "TUTTI.RELAY 2 100 4 EVAL return(redis.call([[INCR]],KEYS[1])) 1 a => "
 		c.script(increment + "TOOBIG 0") // It must be compiled.
 		c.script("EVAL return(redis.call([[INCR]],KEYS[1])) 1 a => 1")

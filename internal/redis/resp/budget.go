@@ -143,7 +143,6 @@ func (b *budget) enterWithin(patience time.Duration, q *fair.Queue, cost time.Du
 
 // await waits for a place in a queue for as long as there is time left, and reports whether it got one.
 func (c *conn) await(q *fair.Queue, cost time.Duration, left func() time.Duration) bool {
-	holdWrite(c)
 	// A reply that is sent meanwhile gives the next request more time.
 	for patience := left(); patience > 0 && !c.budget.evicted(); patience = left() {
 		began := time.Now()
@@ -183,7 +182,6 @@ func (c *conn) takeTurn(breakBeyond int) {
 	if !member.Owes() {
 		return
 	}
-	holdWrite(c)
 	if c.out != nil {
 		c.breakBatch()
 	}
@@ -206,7 +204,6 @@ func (c *conn) awaitTurn(breakBeyond int) {
 	if waiting == 0 {
 		return
 	}
-	holdWrite(c)
 	if waiting > breakBeyond {
 		c.breakBatch()
 	}

@@ -53,11 +53,10 @@ func TestWhoeverHoardsMemoryPaysForAShortage(t *testing.T) {
 }
 
 func TestAnEvictedConnectionIsToldTheTruthAboutItsWrites(t *testing.T) {
-	for first, last := range map[string]string{"PING": "NOTAPPLIED memory is short...", "TUTTI.CLOCK": "GOODBYE..."} {
-		f := start(t, Config{BufferBytes: 60 << 10, Patience: time.Hour})
+	gateway := new(holdingGateway)
+	for last, in := range map[string]Gateway{"NOTAPPLIED memory is short...": gateway, "GOODBYE...": nil} {
+		f := start(t, Config{BufferBytes: 60 << 10, Patience: time.Hour, Gateway: in})
 		hoarder, polite := f.dial(), f.dial()
-		hoarder.send(first)
-		hoarder.reply()
 		f.node.stall(true)
 		// An inline request cannot be skipped, so this hoard costs the connection.
 		hoarder.Write(append(encode("SET", "a", "started"), "SET b "+strings.Repeat("v", 60_000)...))
@@ -65,9 +64,12 @@ func TestAnEvictedConnectionIsToldTheTruthAboutItsWrites(t *testing.T) {
 		polite.do("ECHO", strings.Repeat("v", 20_000))
 		polite.expect("vvv...")
 		f.await("the hoarder is evicted", func() bool { return f.Stats().Dropped == 1 })
-		f.node.stall(false)
-		hoarder.expect("OK", last, "closed")
-		polite.script("GET a => started\nGET b => nil")
+		if f.node.stall(false); in != nil && gateway.release() != 1 {
+			t.Error("the gateway has not forwarded just the first write")
+		}
+		if hoarder.expect("OK", last, "closed"); in == nil {
+			polite.script("GET a => started\nGET b => nil")
+		}
 	}
 }
 
@@ -95,7 +97,7 @@ func TestAConnectionThatCanRepayIsNotClosed(t *testing.T) {
 			other := f.Ledger.Open(fair.ClientID{}, func(<-chan struct{}) {})
 			f.resources.memory.Cover(other, &loan, 400_000)
 			defer f.resources.memory.Cover(other, &loan, 0)
-			hoarder.expect("NOTAPPLIED...")
+			hoarder.expect(map[bool]string{true: "TRYAGAIN...", false: "NOTAPPLIED..."}[f.isNode()])
 			hoarder.Write(c.rest)
 			hoarder.script("PING => PONG")
 		})
@@ -136,14 +138,14 @@ func TestLargeWritesWaitWhileTheNodeIsBehind(t *testing.T) {
 	f := &fixture{t: t, Server: NewServer(Config{Backend: node})}
 	near, far := net.Pipe()
 	f.admit(far)
-	c := f.newClient(near)
+	c := f.greet(f.newClient(near))
 	// The pause before this write is longer than a request may wait, since the store has only just been busy.
 	value := strings.Repeat("v", table.MaxValueBytes)
 	large := encode("MSET", "a", value, "{a}2", value, "{a}3", value, "{a}4", value)
 	node.behind.Store(true)
 	node.with(func() { node.afterRead = func() { f.delay(f.resources.store, time.Millisecond) } })
 	c.Write(large)
-	c.expect("NOTAPPLIED too many scripts or large requests...")
+	c.expect("TRYAGAIN too many scripts or large requests...")
 	c.script("SET a 1 => OK")
 	node.behind.Store(false)
 	c.Write(large)
@@ -155,12 +157,11 @@ func TestOrdinaryRequestsNeverWaitOrPay(t *testing.T) {
 	f.dial().script("SCRIPT LOAD return(1) => ...")
 	f.exhaust(f.resources.store)
 	f.exhaust(f.resources.processors)
-	c := f.dial().introduced()
+	c := f.dial()
 	c.script("SET a " + strings.Repeat("v", 2000) + " => OK\nGETRANGE a 0 0 => v\nCAS.SET {a}2 0 x PX 1000 => 2\nSETBIT b 800 1 => 0")
-	c.send("INCR c", "INCR c", "MULTI", "INCR c", "EXEC", "MGET"+strings.Repeat(" c", 100), "SCAN 0", "TUTTI.RELAY 2 100 2 INCR c")
-	c.expect("1", "2", "OK", "QUEUED", "[3]", "[3 3...", "[0 [...", "4")
+	c.send("INCR c", "INCR c", "MULTI", "INCR c", "EXEC", "MGET"+strings.Repeat(" c", 100), "TUTTI.SCAN 0", "TUTTI.RELAY 2 100 2 INCR c")
+	c.expect("1", "2", "OK", "QUEUED", "[3]", "[3 3...", "[65536 [...", "4")
 	c.script("EVAL return(1) 1 c => 1")
-	f.dial().watcher().script("WATCH c => OK\nMULTI => OK\nINCR c => QUEUED\nEXEC => [5]")
 }
 
 func TestEveryCostlyRequestWaitsForTimeAndIsRefusedUnapplied(t *testing.T) {
@@ -183,14 +184,13 @@ func TestEveryCostlyRequestWaitsForTimeAndIsRefusedUnapplied(t *testing.T) {
 		"reading many keys":  {pipeline: [][]string{append([]string{"MGET"}, slices.Repeat([]string{"b"}, 200)...)}},
 		"reading it":         {pipeline: [][]string{{"GET", "a"}}},
 		"searching it":       {pipeline: [][]string{{"BITCOUNT", "a"}}},
-		"a long scan":        {pipeline: [][]string{{"SCAN", "0", "COUNT", "1000"}}},
+		"a long scan":        {pipeline: [][]string{{"TUTTI.SCAN", "0", "COUNT", "1000"}}},
 		"a script's write":   {pipeline: [][]string{{"EVAL", "redis.call('append', KEYS[1], '!')", "1", "a"}}},
 		"a long script":      {pipeline: [][]string{{"EVAL", "redis.call('del', KEYS[1]) for i = 1, 1e5 do end", "1", "a"}}, usesProcessors: true},
 		"compiling":          {pipeline: [][]string{{"SCRIPT", "LOAD", "return 7" + strings.Repeat(" ", 1000)}}, usesProcessors: true},
-		"counting every key": {pipeline: [][]string{{"DBSIZE"}}},
 	} {
 		f := start(t, Config{})
-		client := f.dial().introduced()
+		client := f.dial()
 		client.do("SET", "a", long)
 		client.expect("OK")
 		if c.usesProcessors {
@@ -209,7 +209,7 @@ func TestEveryCostlyRequestWaitsForTimeAndIsRefusedUnapplied(t *testing.T) {
 			for range c.pipeline {
 				last = client.reply()
 			}
-			if !strings.HasPrefix(last, "NOTAPPLIED too many scripts or large requests") {
+			if !strings.HasPrefix(last, "TRYAGAIN too many scripts or large requests") {
 				t.Errorf("%s: the reply is %.50q", name, last)
 			}
 			client.script("STRLEN a => 100000\nGETBIT a 0 => 0\nPTTL a => -1")
@@ -222,7 +222,7 @@ func TestAHugeWriteWaitsApartFromSmallerOnes(t *testing.T) {
 	c, value := f.dial(), strings.Repeat("v", table.MaxValueBytes)
 	f.exhaust(f.resources.hugeWrites)
 	go c.Write(slices.Concat(encode("MSET", "a", value, "{a}2", value, "{a}3", value), encode("SET", "b", value), encode("EXISTS", "a")))
-	c.expect("NOTAPPLIED too many scripts or large requests...", "OK", "0")
+	c.expect("TRYAGAIN too many scripts or large requests...", "OK", "0")
 }
 
 func TestAHugeWriteThatIsLateDoesNotDelayItsRepeat(t *testing.T) {
@@ -276,42 +276,22 @@ func (f *fixture) changeAfterEachRead(keys ...string) {
 func TestAScriptThatOnlyReadsSeesOneInstantOfKeysThatNeverRest(t *testing.T) {
 	const source = "return redis.call('get', KEYS[1]) - redis.call('get', KEYS[2])"
 	f := start(t, Config{})
-	c := f.dial().introduced()
+	c := f.dial()
 	f.changeAfterEachRead("a", "{a}2")
 	for _, command := range []string{"EVAL_RO", "EVAL"} {
 		c.do(command, source, "2", "a", "{a}2")
 		c.expect("0")
 	}
-	watcher := f.dial().watcher()
-	watcher.script("WATCH {a}quiet => OK\nMULTI => OK")
-	watcher.do("EVAL_RO", source, "2", "a", "{a}2")
-	watcher.send("EXEC")
-	watcher.expect("QUEUED", "[0]")
+	c.script("MULTI => OK")
+	c.do("EVAL_RO", source, "2", "a", "{a}2")
+	c.send("EXEC")
+	c.expect("QUEUED", "[0]")
 
 	// What it writes on the strength of a frozen copy is checked like any other write.
 	f.node.with(func() { f.node.seq = 1000 })
 	c.do("EVAL", "if redis.call('get', KEYS[1]) == redis.call('get', KEYS[2]) then redis.call('set', '{a}3', 1) end", "2", "a", "{a}2")
-	c.expect("NOTAPPLIED...")
+	c.expect("TRYAGAIN...")
 	c.script("GET {a}3 => nil")
-}
-
-func TestAWatchedKeyThatChangesBeforeTheFreezeStopsTheTransaction(t *testing.T) {
-	f := start(t, Config{})
-	c := f.dial().watcher()
-	c.script("WATCH {a}watched => OK\nMULTI => OK")
-	c.do("EVAL_RO", "return redis.call('get', KEYS[1])", "1", "a")
-	c.expect("QUEUED")
-	// The script reads twice, and its check is the third read.
-	f.node.with(func() {
-		reads, keys := 0, &f.node.tables[slot.Ensemble(slot.Of("a"), fakeEnsembles)]
-		f.node.afterRead = func() {
-			reads++
-			if key, changes := map[int]string{2: "a", 3: "{a}watched"}[reads]; changes {
-				keys.Apply(table.Entry{Key: []byte(key), Value: []byte("new"), Version: 1})
-			}
-		}
-	})
-	c.script("EXEC => nil")
 }
 
 func TestAScriptThatCannotWriteNeedsNoTurn(t *testing.T) {
@@ -326,7 +306,7 @@ func TestAnAddressWithMostOfTheConnectionsMakesRoomForAnother(t *testing.T) {
 	for range places {
 		f.dial().script("PING => PONG")
 	}
-	f.dial().expect("ERR max number of clients reached")
+	f.connect().expect("ERR max number of clients reached")
 	elsewhere := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 	socket, err := elsewhere.Dial("tcp", f.address)
 	if err != nil {
@@ -407,7 +387,7 @@ func TestAnEarlierCommandCannotHideTheCostOfAWrite(t *testing.T) {
 			for range pipeline {
 				last = c.reply()
 			}
-			if !strings.HasPrefix(last, "NOTAPPLIED too many scripts or large requests") {
+			if !strings.HasPrefix(last, "TRYAGAIN too many scripts or large requests") {
 				t.Errorf("%.20q: the reply is %q", pipeline, last)
 			}
 		}()
@@ -418,19 +398,19 @@ func TestAnEarlierCommandCannotHideTheCostOfAWrite(t *testing.T) {
 func TestCountingKeysThatHaveNoTimersNeedsNoProcessor(t *testing.T) {
 	f := start(t, Config{})
 	f.exhaust(f.resources.processors)
-	f.dial().script("SET a x => OK\nDBSIZE => 1")
+	f.dial().script("SET a x => OK\nTUTTI.COUNT 3 => 1")
 }
 
 // The hoarder has a request under way, and does not come to the end of its input.
 func TestAHoardCannotHideBehindASlowPipeline(t *testing.T) {
 	const limit = 1 << 20
 	f := start(t, Config{BufferBytes: limit, Patience: time.Hour})
-	hoarder, polite := f.dial().watcher(), f.dial().introduced()
-	hoarder.script("WATCH" + strings.Repeat(" a", 4000) + " => OK")
+	hoarder, polite := f.dial(), f.dial()
 	f.node.stall(true)
 	f.dial().send("INCR b")
 	f.await("a write waits", func() bool { return f.node.pending() > 0 })
-	hoarder.send("GET b", "DBSIZE")
+	// The count waits for the write, while its connection keeps the input that a long request has needed.
+	go hoarder.Write(slices.Concat(encode("STRLEN", strings.Repeat("k", 700_000)), encode("GET", "b"), encode("TUTTI.COUNT", "0")))
 	f.await("the pipeline waits", func() bool { return f.node.pending() > 1 })
 	polite.do("ECHO", strings.Repeat("v", 400_000))
 	polite.expect("vvv...")

@@ -54,7 +54,7 @@ func (c *card) update(s *session) *Client {
 	now := Client{cmp.Or(s.identity.user, auth.DefaultUser), shown.Address, s.name, c.library}
 	if c.relays {
 		now.Library = GatewayLibrary
-	} else if s.smart {
+	} else if s.greeted {
 		now.Library = "tutti-go"
 	}
 	if now != *shown {

@@ -9,12 +9,14 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/network/direct"
 	"github.com/brightgate/tutti/internal/network/tcp"
-	"github.com/brightgate/tutti/lab/knownbug"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // corked sends what is written while it has a cork in one packet, as it lies in the socket of a paused node.
@@ -32,11 +34,32 @@ func (c *corked) Write(b []byte) (int, error) {
 
 func (*corked) SetWriteDeadline(time.Time) error { return nil }
 
-// writeAndClose sends requests, each in a record of its own, and TLS's close together, and fails unless the first is called off.
-func writeAndClose(t *testing.T, version uint16, padding string, requests ...string) error {
+// stallingGateway answers one DBSIZE when it is told to.
+type stallingGateway struct {
+	fakeGateway
+	stalled, resume chan struct{}
+}
+
+func (g *stallingGateway) Open(net.Conn, *Sender, *fair.Account) Upstream { return g }
+
+func (g *stallingGateway) Count(time.Time) (int, *wire.Error) {
+	close(g.stalled)
+	<-g.resume
+	return 0, nil
+}
+
+// writeAndClose sends requests, each in a record of its own, and TLS's close together, and fails unless that is known when the first is forwarded.
+func writeAndClose(t *testing.T, version uint16, requests ...string) error {
 	withCertificate := httptest.NewTLSServer(nil)
 	defer withCertificate.Close()
-	f := start(t, Config{})
+	var seen, connected atomic.Bool
+	gateway := &stallingGateway{stalled: make(chan struct{}), resume: make(chan struct{})}
+	gateway.saw = func(f *Forwarded) {
+		if !seen.Swap(true) {
+			connected.Store(f.request.conn.sender.Connected(fakeNow))
+		}
+	}
+	f := start(t, Config{Gateway: gateway})
 	l, err := direct.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -54,23 +77,20 @@ func writeAndClose(t *testing.T, version uint16, padding string, requests ...str
 	socket := &corked{Conn: raw}
 	c := tls.Client(socket, &tls.Config{InsecureSkipVerify: true, MaxVersion: version})
 	c.Handshake()
-	// The connection is not read while its PING waits for the node.
-	f.node.with(func() {
-		socket.cork = new(bytes.Buffer)
-		io.WriteString(c, "PING\r\n"+padding)
-		raw.Write(socket.cork.Bytes())
-		f.await("the PING has been read", func() bool { return f.node.nows.Load() > 0 })
-		socket.cork = new(bytes.Buffer)
-		for _, request := range requests {
-			io.WriteString(c, request)
-		}
-		c.CloseWrite()
-		raw.Write(socket.cork.Bytes())
-		f.await("all has arrived", func() bool { return tcp.Unread(served) == socket.cork.Len() })
-	})
+	// The connection is not read while its DBSIZE waits for the cluster.
+	io.WriteString(c, "DBSIZE\r\n")
+	<-gateway.stalled
+	socket.cork = new(bytes.Buffer)
+	for _, request := range requests {
+		io.WriteString(c, request)
+	}
+	c.CloseWrite()
+	raw.Write(socket.cork.Bytes())
+	f.await("all has arrived", func() bool { return tcp.Unread(served) == socket.cork.Len() })
+	close(gateway.resume)
 	defer raw.Close()
-	if replies, _ := io.ReadAll(c); !bytes.HasPrefix(replies, []byte("+PONG\r\n-ERR the write was not run")) {
-		return fmt.Errorf("%s, %d records: the replies begin with %.20q", tls.VersionName(version), len(requests), replies)
+	if io.ReadAll(c); !seen.Load() || connected.Load() {
+		return fmt.Errorf("%s, %d records: the first write could start", tls.VersionName(version), len(requests))
 	}
 	return nil
 }
@@ -79,13 +99,9 @@ func TestAWriteDoesNotStartIfTLSWasClosedBehindIt(t *testing.T) {
 	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
 		const write = "SET a 1\r\n"
 		for _, requests := range [][]string{{write}, {strings.Repeat(write, 500)}, {strings.Repeat(write, 8000)}, slices.Repeat([]string{write}, 2000)} {
-			if err := writeAndClose(t, version, "", requests...); err != nil {
+			if err := writeAndClose(t, version, requests...); err != nil {
 				t.Error(err)
 			}
 		}
 	}
-}
-
-func TestKnownW41TLSsCloseIsSeenInAStreamOfRequests(t *testing.T) {
-	knownbug.Expect(t, "W41", writeAndClose(t, tls.VersionTLS13, strings.Repeat("\r\n", 20_000), strings.Repeat("SET a 1\r\n", 8000)))
 }

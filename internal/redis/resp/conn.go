@@ -14,7 +14,6 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/tcp"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -49,7 +48,7 @@ type conn struct {
 	budget      budget
 	replies     replies
 	counters    counters
-	sender      kv.Sender
+	sender      Sender
 	outstanding outstanding
 	card
 
@@ -100,8 +99,6 @@ type request struct {
 	kind        Kind
 	replyLoan   fair.Loan // for a large reply that was made on the spot
 	queued      bool      // it was submitted, and will be counted when it finishes
-	// holding is nil unless holdWrite has listed it.
-	holding *heldWrite
 	// replyFirst is set if its reply must be sent before the next request runs. During a long wait, a hang-up
 	// may have got stuck behind unread requests, and only a reply brings it to light.
 	replyFirst bool
@@ -113,29 +110,26 @@ type session struct {
 	identity identity
 	name     string
 	resp3    bool
-	hasClock bool // it has read the clock, and so understands GOODBYE
-	smart    bool // it has opened as the Go client does
-	addition bool // the request in hand is one of the TUTTI commands
 	caching  bool // it means to cache the next reply
 	quitting bool
 	multi    *transaction
-	opening  opening
-	guard    guard
+	lasting
 }
 
-// limitsOf returns those of a request, once the client has logged in.
-func limitsOf(c *conn) wire.Limits {
-	if c.smart && c.server.isNode() {
-		return wire.OnwardLimits
-	}
-	return memberLimits
+// lasting is the part of a session that RESET leaves alone.
+type lasting struct {
+	// greeted is set on a node once TUTTI.HELLO has succeeded, so that the caller is a gateway or a Go client of this cluster.
+	greeted bool
+	// introduced is set by HELLO and CLIENT SETINFO, with which most libraries open.
+	introduced bool
+	// refusedWatch is set by a WATCH. Any later transaction may be that of a caller who has overlooked the error.
+	refusedWatch bool
 }
 
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c := &conn{server: s, socket: socket}
 	c.inbox = inbox{conn: c, input: make([]byte, 0, idleInput)}
 	c.delays.sent = &c.replies
-	c.sender.HungUp = s.Sockets.HangUpProbe(socket)
 	c.address = auth.Source(socket.RemoteAddr().String())
 	c.card.init(id, socket.RemoteAddr().String())
 	c.budget.resources = s.resources
@@ -144,15 +138,16 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c.budget.account = s.Ledger.Open(c.chargedAs, c.recall)
 	c.budget.member = c.budget.rota.Join(c.chargedAs)
 	c.replies.init(c)
-	c.role, c.guard.declared = s.firstRole(), s.KeepsWatch
+	c.role = s.firstRole()
 	if s.Gateway != nil {
+		c.sender.HungUp = s.Sockets.HangUpProbe(socket)
 		upstream := s.Gateway.Open(socket, &c.sender, c.budget.account)
-		c.forwarder = &forwarder{conn: c, passage: upstream, upstream: upstream}
+		c.forwarder = &forwarder{conn: c, upstream: upstream}
 		c.executor = c.forwarder
 		c.replies.gathers = true
 	} else {
 		c.local = newLocal(c, id)
-		c.executor, c.forwarder = c.local, &forwarder{conn: c, passage: &c.local.passage}
+		c.executor = c.local
 	}
 	return c
 }
@@ -180,16 +175,14 @@ func (c *conn) evict() {
 }
 
 // evictionNotice returns the last reply. Only the Go client understands GOODBYE. Any other takes this
-// for the reply to its next request, which may be a guarded EXEC.
+// for the reply to its next request.
 func (s *session) evictionNotice() *wire.Error {
 	switch {
-	case s.multi != nil && s.multi.followsWatch():
-		return errNoRoom
-	case s.identity.revoked() && s.hasClock:
+	case s.identity.revoked() && s.greeted:
 		return errRevokedGoodbye
 	case s.identity.revoked():
 		return errRevoked
-	case s.hasClock:
+	case s.greeted:
 		return errEvicted
 	}
 	return errNoBuffer
@@ -206,7 +199,7 @@ func (c *conn) outlet() outlet { return outlet{&c.budget, &c.replies, c.cutOff} 
 
 // ending reports whether the connection must read nothing more.
 func (c *conn) ending() bool {
-	return c.server.closing.Load() && time.Now().After(c.graceEnd(c.server)) || c.budget.evicted()
+	return c.server.closing.Load() || c.budget.evicted()
 }
 
 func (c *conn) serve() {
@@ -229,7 +222,6 @@ func (c *conn) serve() {
 			fatal = c.runBatch()
 		}
 	}
-	c.holding.end()
 	if c.stream != nil {
 		c.stream.close()
 	}
@@ -243,7 +235,7 @@ func (c *conn) serve() {
 		c.beginBatch()
 		c.fail(fatal)
 		c.endBatch()
-	} else if c.hasClock && (c.server.closing.Load() || c.tunnelled.Load()) {
+	} else if c.greeted && c.tunnel == nil && (c.server.closing.Load() || c.tunnelled.Load()) {
 		// A closed socket looks like a crash. This tells the Go client that the writes which
 		// crossed the close were never read, so that it may send them elsewhere.
 		// A tunnel also ends when the node in the middle shuts down.

@@ -13,7 +13,7 @@ func TestCommandsBesideAScriptBorrowBeforeTheyCopy(t *testing.T) {
 		c.expect("QUEUED")
 	}
 	c.send("EXEC", "EXISTS k")
-	c.expect("NOTAPPLIED...", "0")
+	c.expect("TRYAGAIN...", "0")
 	if lent := f.resources.memory.Lent(); lent > 0 {
 		t.Errorf("%d bytes have not been given back", lent)
 	}

@@ -52,7 +52,7 @@ func TestACrowdOfBusyConnectionsStaysOutOfTheRunQueue(t *testing.T) {
 	var sockets []net.Conn
 	for range connections {
 		socket, _ := net.Pipe()
-		sockets = append(sockets, &endlessClient{Conn: socket, batch: bytes.Repeat(batch, 2), batches: &batches, stop: &stop})
+		sockets = append(sockets, &endlessClient{Conn: socket, rest: []byte(greeting + "\r\n"), batch: bytes.Repeat(batch, 2), batches: &batches, stop: &stop})
 	}
 	f.mu.Lock()
 	for _, socket := range sockets {
@@ -103,7 +103,7 @@ func checkServedFloodGivesWay(t *testing.T, batch []byte, least int64, serve fun
 	defer stop.Store(true)
 	for range 10 {
 		socket, _ := net.Pipe()
-		serve(f, fromAddress{&endlessClient{Conn: socket, batch: batch, batches: &batches, stop: &stop}, 1})
+		serve(f, fromAddress{&endlessClient{Conn: socket, rest: []byte(greeting + "\r\n"), batch: batch, batches: &batches, stop: &stop}, 1})
 	}
 	polite := f.dial()
 	passed := make([]int64, 201)

@@ -39,6 +39,11 @@ func onNode(run func(*local, command.Args) *wire.Error) runFunc {
 	return func(c *conn, args command.Args) *wire.Error { return run(c.local, args) }
 }
 
+// onGateway is for gatewaysOnly commands, which check lets through only where the executor is a forwarder.
+func onGateway(run func(*forwarder, command.Args) *wire.Error) runFunc {
+	return func(c *conn, args command.Args) *wire.Error { return run(c.forwarder, args) }
+}
+
 // onStream is for streamsOnly commands, which check lets through only if there is a stream.
 func onStream(run func(*stream, command.Args) *wire.Error) runFunc {
 	return func(c *conn, args command.Args) *wire.Error { return run(c.stream, args) }
@@ -53,6 +58,10 @@ const (
 	immediate
 	// nodesOnly commands are for the Go client, and so not served by a gateway.
 	nodesOnly
+	// gatewaysOnly commands need the whole cluster, and so are not served by a node.
+	gatewaysOnly
+	// greetless commands concern no key, and a node serves them to callers that have not sent TUTTI.HELLO.
+	greetless
 	// relayable commands may be sent under TUTTI.RELAY, as may all that package command runs.
 	relayable
 	// streamsOnly commands follow TUTTI.STREAM, and no others may.
@@ -63,7 +72,7 @@ const (
 
 // queueable reports whether the command may be part of a transaction.
 func (h *handler) queueable() bool {
-	return h.run == nil && h.flags&nodesOnly == 0 || h.Spec == command.Unwatch
+	return h.run == nil && h.flags&nodesOnly == 0
 }
 
 // slotOf checks the keys and sizes of a call that h accepts, and returns its slot.
@@ -97,42 +106,42 @@ func init() {
 	add := func(name string, arity int, run runFunc, f flags) {
 		handlers[name] = &handler{Spec: &command.Spec{Name: name, Arity: arity}, run: run, flags: f}
 	}
-	add("hello", -1, (*conn).hello, public)
-	add("auth", -2, (*conn).auth, public)
-	add("quit", -1, (*conn).quit, public|immediate)
-	add("reset", 1, (*conn).reset, public|immediate)
-	add("client", -2, serveClient, 0)
-	add("acl", -2, serveACL, 0)
-	add("select", 2, onOutput(selectDatabase), 0)
-	add("readonly", 1, onOutput(agree), 0)
-	add("readwrite", 1, onOutput(agree), 0)
-	add("asking", 1, onOutput(agree), 0)
+	handlers["ping"].flags, handlers["echo"].flags = greetless, greetless
+	add("hello", -1, (*conn).hello, public|greetless)
+	add("auth", -2, (*conn).auth, public|greetless)
+	add("quit", -1, (*conn).quit, public|immediate|greetless)
+	add("reset", 1, (*conn).reset, public|immediate|greetless)
+	add("client", -2, serveClient, greetless)
+	add("acl", -2, serveACL, greetless)
+	add("select", 2, onOutput(selectDatabase), greetless)
+	add("readonly", 1, onOutput(agree), gatewaysOnly)
+	add("readwrite", 1, onOutput(agree), gatewaysOnly)
+	add("asking", 1, onOutput(agree), gatewaysOnly)
 
-	add("command", -1, onOutput(describeCommands), 0)
-	add("info", -1, serveInfo, 0)
-	add("slowlog", -2, serveSlowLog, 0)
-	add("config", -2, onOutput(config), 0)
-	add("role", 1, onOutput(replicationRole), 0)
-	add("time", 1, tellTime, 0)
-	add("cluster", -2, func(c *conn, args command.Args) *wire.Error { return describeCluster(c.executor, c.out, args) }, 0)
-	add("scan", -2, (*conn).scan, 0)
-	add("dbsize", 1, func(c *conn, _ command.Args) *wire.Error { return c.executor.dbsize() }, 0)
-	add("flushall", -1, serveFlush, 0)
-	add("flushdb", -1, serveFlush, 0)
+	add("command", -1, onOutput(describeCommands), greetless)
+	add("info", -1, serveInfo, greetless)
+	add("slowlog", -2, serveSlowLog, greetless)
+	add("config", -2, onOutput(config), greetless)
+	add("role", 1, onOutput(replicationRole), greetless)
+	add("time", 1, tellTime, greetless)
+	add("cluster", -2, onGateway((*forwarder).describeCluster), gatewaysOnly)
+	add("scan", -2, onGateway((*forwarder).scan), gatewaysOnly)
+	add("dbsize", 1, onGateway((*forwarder).dbsize), gatewaysOnly)
+	add("flushall", -1, onGateway((*forwarder).flushAll), gatewaysOnly)
+	add("flushdb", -1, onGateway((*forwarder).flushAll), gatewaysOnly)
 	add("script", -2, (*conn).script, 0)
 
 	add("multi", 1, (*conn).begin, immediate)
 	add("exec", 1, (*conn).exec, immediate)
 	add("discard", 1, (*conn).discard, immediate)
-	add("watch", -2, (*conn).watch, immediate)
+	add("watch", -2, (*conn).refuseWatch, immediate)
 	watchHandler = handlers["watch"]
 	watchHandler.Keys = command.Keys{First: 1, Last: -1, Step: 1}
-	handlers["unwatch"].run = (*conn).unwatch
 
-	add("cas.wait", -4, (*conn).casWait, 0)
+	add("cas.wait", -4, onGateway((*forwarder).wait), gatewaysOnly)
 	handlers["cas.wait"].Keys = command.Keys{First: 2, Last: -2, Step: 2}
-	add("subscribe", -2, func(c *conn, args command.Args) *wire.Error { return c.executor.subscribe(args) }, 0)
-	add("unsubscribe", -1, (*conn).unsubscribe, 0)
+	add("subscribe", -2, onGateway((*forwarder).subscribe), gatewaysOnly)
+	add("unsubscribe", -1, (*conn).unsubscribe, gatewaysOnly)
 	add("tutti.stream", 2, onNode((*local).openStream), nodesOnly)
 	add("tutti.watch", -2, onStream((*stream).watchEnsembles), nodesOnly|streamsOnly)
 	add("tutti.await", -4, onStream((*stream).await), nodesOnly|streamsOnly)
@@ -142,19 +151,17 @@ func init() {
 	add("tutti.token", 2, onStream((*stream).setToken), nodesOnly|streamsOnly)
 
 	add("tutti.clock", 1, onNode((*local).clock), nodesOnly)
-	add("tutti.cluster", -1, onNode((*local).identify), nodesOnly|public)
+	add("tutti.hello", -4, onNode((*local).greet), nodesOnly|public|greetless)
 	add("tutti.replay", 1, onNode((*local).replay), nodesOnly)
 	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
 	add("tutti.again", -3, onNode((*local).again), nodesOnly)
-	add("tutti.map", -1, onServer((*Server).routeMap), nodesOnly)
+	add("tutti.map", -1, onServer((*Server).tellMap), nodesOnly)
 	add("tutti.peers", 2, onServer((*Server).peers), nodesOnly)
 	add("tutti.crowd", 1, onServer((*Server).tellCrowd), nodesOnly)
 	add("tutti.group", 2, onNode((*local).joinGroup), nodesOnly)
 	add("tutti.role", 1, tellRole, nodesOnly)
 	add("tutti.relay", -5, onNode((*local).relay), nodesOnly)
-	add("tutti.announce", 3, onNode(serveAnnounce), nodesOnly|relayable)
-	add("tutti.announced", -6, onNode(relayAnnounced), nodesOnly)
-	add("tutti.exec", -4, onNode((*local).execRelayed), nodesOnly|relayable)
+	add("tutti.exec", -3, onNode((*local).execRelayed), nodesOnly|relayable)
 	add("tutti.count", 2, onNode((*local).countEnsemble), nodesOnly|relayable)
 	add("tutti.scan", -2, onNode((*local).scanEnsemble), nodesOnly|relayable)
 	add("tutti.flush", 2, onNode(flushPage), nodesOnly|relayable)
@@ -162,7 +169,7 @@ func init() {
 		handlers[name].Writes = true
 	}
 	add("tutti.tunnel", 2, onNode((*local).openTunnel), nodesOnly)
-	add("tutti.tunnelled", 1, onNode((*local).markTunnelled), nodesOnly|public)
+	add("tutti.tunnelled", 1, onNode((*local).markTunnelled), nodesOnly|public|greetless)
 	byHandler, relayHandler = handlers["tutti.by"], handlers["tutti.relay"]
 	handlerNames = slices.Sorted(maps.Keys(handlers))
 	for _, name := range handlerNames {
@@ -177,18 +184,10 @@ var (
 
 // handle answers one request of a lookahead, or submits it. Every request passes here once, with its command and slot known.
 func (c *conn) handle(a *lookahead, p *parsed) {
-	if !c.opening.over {
-		c.smart = c.opening.note(p.args)
-	}
 	if p.lookup != nil && c.local.answerLookup(a, p) {
 		return
 	}
-	c.parsed, c.startBy, c.addition = p, 0, false
-	if isWatch(p.args) {
-		// This comes before every check, so that no way of failing can leave EXEC unguarded.
-		c.transaction().failedWatches++
-		c.guard.noteWatch()
-	}
+	c.parsed, c.startBy = p, 0
 	caching := c.caching
 	c.answer(p.args)
 	c.parsed = nil
@@ -237,8 +236,6 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 		return c.queue(h, slot)
 	case h.run != nil:
 		return h.run(c, args)
-	case h.Writes && c.heldToWatch():
-		return errBareWrite // Its MULTI may have gone out on a connection that has since been lost.
 	case len(c.subscriptions) > 0 && !c.resp3:
 		return pingSubscribed(c.out, args) // No other such command passes the check.
 	}
@@ -248,22 +245,28 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 // check makes a request the call in hand, and returns its slot unless it may not run.
 func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) {
 	switch {
+	case c.local != nil && !c.greeted && isOwnCommand(args[0]) && (h == nil || h.flags&greetless == 0):
+		c.quitting = true
+		return 0, errOldCaller
 	case h == nil:
 		// A web page can make a browser send HTTP here, with commands in the body.
 		c.quitting = wire.Is(args[0], "post") || wire.Is(args[0], "host:")
 		return 0, command.ErrUnknown(args)
+	case c.local != nil && (h.flags&gatewaysOnly != 0 || !c.greeted && h.flags&greetless == 0):
+		return 0, errNotGateway
+	case h == watchHandler:
+		return 0, c.refuseWatch(args) // No other refusal may come first, since only this one stops the transaction.
 	case !h.Accepts(len(args)):
 		return 0, command.ErrArity(h.Name)
 	case c.role == auth.None && h.flags&public == 0:
 		return 0, errNoAuth
-	case h.flags&c.server.unserved != 0:
+	case c.local == nil && h.flags&nodesOnly != 0:
 		return 0, errNodesOnly
 	case h.Writes && c.role < auth.Write && h.flags&lua == 0: // A script is stopped if it comes to write.
 		return 0, wire.Errorf(wire.NoPerm, "these credentials are read-only, and '%s' writes", h.Name)
 	case c.caching && h.Keys.First > 0:
 		return 0, errCaching
 	}
-	c.addition = c.addition || h.flags&nodesOnly != 0
 	if err := c.checkMode(h); err != nil {
 		return 0, err
 	}
@@ -281,7 +284,6 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 
 func (l *local) clock(command.Args) *wire.Error {
 	c := l.conn
-	c.hasClock = true
 	c.out.Array(2)
 	c.out.Text(c.server.clockID)
 	c.out.Int(int64(c.server.Backend.Now()))

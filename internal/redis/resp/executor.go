@@ -1,13 +1,9 @@
 package resp
 
 import (
-	"context"
-	"time"
-
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
-	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -38,17 +34,8 @@ type executor interface {
 	// spellOut makes the call in hand carry the text of its script, if that is to run elsewhere.
 	spellOut() *wire.Error
 
-	// dbsize, scan, subscribe and answerWait write their replies, unless they return an error.
-	dbsize() *wire.Error
-	scan(cursor uint64, o scanOptions, options command.Args) *wire.Error
-	subscribe(args command.Args) *wire.Error
-	// flushAll deletes every key that it can reach.
-	flushAll() *wire.Error
 	// timeOfDay returns the fleet's.
 	timeOfDay() (table.Wall, *wire.Error)
-	// wait returns the keys' entries, for answerWait, once one of them differs, or nil if none does at the end.
-	wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]table.Entry, *wire.Error)
-	answerWait(entries []table.Entry) *wire.Error
 
 	// prepareLogin returns the check of a password, to be made when it is the client's turn. The check's
 	// error is the reply if it gives no grant.
@@ -58,13 +45,11 @@ type executor interface {
 	close()
 	// cutOff comes before the socket is closed early. It alone may be called on any goroutine.
 	cutOff()
-
-	clusterView
 }
 
 // executors are those of one connection.
 type executors struct {
-	// executor is local on a node, and forwarder in a gateway, where local is nil. For a command on keys, see executorFor.
+	// executor is local on a node, and forwarder in a gateway. The other of those two is nil.
 	executor  executor
 	local     *local
 	forwarder *forwarder
@@ -77,9 +62,6 @@ type job struct {
 	writes bool
 	// cost is the memory that its arguments hold.
 	cost int
-	// succeeded and guarded are as in submitted.
-	succeeded *bool
-	guarded   bool
 }
 
 // local is the executor of a node. Its methods are beside the commands that they serve.
@@ -88,10 +70,6 @@ type local struct {
 	// apart from its own loan.
 	likelyReply int
 	grouped     bool // by TUTTI.GROUP
-	steering    steering
-	passage     latePassage
-	dismissal   dismissal
-	lessons     lessons
 	brevity     brevity
 	warming     warming
 	reader
@@ -99,7 +77,7 @@ type local struct {
 }
 
 func newLocal(c *conn, id uint64) *local {
-	l := &local{reader: reader{server: c.server}, submitter: submitter{conn: c}, passage: latePassage{conn: c}}
+	l := &local{reader: reader{server: c.server}, submitter: submitter{conn: c}}
 	l.tx.Pass = kv.Pass{Connection: uint32(id), Waits: true}
 	return l
 }
@@ -107,13 +85,6 @@ func newLocal(c *conn, id uint64) *local {
 func (l *local) noteInput() {
 	l.catchUp()
 	l.tx.Arrived = l.conn.server.Backend.Now()
-	l.dismissal.inputs++
-	l.conn.forwarder.noteInput()
-}
-
-func (l *local) submitUnsent() {
-	l.conn.forwarder.submitUnsent()
-	l.submitter.submitUnsent()
 }
 
 func (l *local) slim() {
@@ -128,25 +99,16 @@ func (l *local) slim() {
 
 func (l *local) prepareLogin(user, password string) func() (*auth.Grant, *wire.Error) {
 	l.tx.Pass.Early = false
-	l.closePassage()
 	s := l.conn.server
 	return func() (*auth.Grant, *wire.Error) {
 		refusal := refusalOf(s.Backend, user) // first, so that it claims no newer list than the one that judges
-		grant := s.Authenticate(user, password)
-		if grant != nil {
-			l.passage.login = Login{User: user, Password: password, Grant: grant}
-		}
-		return grant, refusal
+		return s.Authenticate(user, password), refusal
 	}
 }
 
-// logout leaves the connection held to its name, if it has given one.
-func (l *local) logout() {
-	l.tx.Pass.Early = false
-	l.closePassage()
-	l.passage.login = Login{}
-}
+// logout leaves the connection held to its cluster's name.
+func (l *local) logout() { l.tx.Pass.Early = false }
 
-// cutOff has nothing to do, since a closed socket counts as a hang-up.
-func (*local) cutOff()  {}
-func (l *local) close() { l.passage.Close() }
+// A node keeps nothing else for a connection.
+func (*local) cutOff() {}
+func (*local) close()  {}

@@ -24,7 +24,7 @@ type flush uint64
 
 // run returns the place in the ensemble at which to go on, or zero at its end.
 func (f flush) run(tx *kv.Txn) (next int) {
-	next, _ = tx.Scan(int(f%ScanPlaces), keysPerFlush, func(e table.Entry) { tx.Delete(e.Key) })
+	next, _ = tx.Scan(int(f%wire.ScanPlaces), keysPerFlush, func(e table.Entry) { tx.Delete(e.Key) })
 	_ = tx.TakeRefusal() // Saved replies stay, and so does a pool until its claims have gone.
 	return next
 }
@@ -35,13 +35,14 @@ func (f flush) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 	return nil
 }
 
-func serveFlush(c *conn, args command.Args) *wire.Error {
+// flushAll serves FLUSHALL and FLUSHDB.
+func (g *forwarder) flushAll(args command.Args) *wire.Error {
 	if len(args) > 2 || len(args) == 2 && !wire.Is(args[1], "sync") && !wire.Is(args[1], "async") {
 		return command.ErrSyntax
 	}
-	c.settle()
-	err := c.executor.flushAll()
-	return confirm(c.out, err)
+	g.conn.settle()
+	err := g.upstream.Flush(g.arrival())
+	return confirm(g.conn.out, err)
 }
 
 // FlushStep deletes some keys from each cursor on, and returns the places at which to go on, as TUTTI.FLUSH does.
@@ -53,13 +54,9 @@ func FlushCluster(ensembles int, step FlushStep) *wire.Error {
 	for ensemble := range all {
 		all[ensemble] = ensemble
 	}
-	return step.empty(all)
-}
-
-func (step FlushStep) empty(ensembles []int) *wire.Error {
 	// The second pass is for the pools that the first has met before their claims.
 	for range 2 {
-		for some := range slices.Chunk(ensembles, flushesAtOnce) {
+		for some := range slices.Chunk(all, flushesAtOnce) {
 			if err := step.pass(some); err != nil && err.Code != wire.Err {
 				// The other codes would say that nothing has changed, or that nothing more will.
 				return wire.Errorf(wire.Err, "only some keys may have been deleted, so send it again: %s", err.Text)
@@ -74,7 +71,7 @@ func (step FlushStep) empty(ensembles []int) *wire.Error {
 func (step FlushStep) pass(ensembles []int) *wire.Error {
 	var cursors []uint64
 	for _, ensemble := range ensembles {
-		cursors = append(cursors, uint64(ensemble)*ScanPlaces)
+		cursors = append(cursors, uint64(ensemble)*wire.ScanPlaces)
 	}
 	for len(cursors) > 0 {
 		places, err := step(cursors)
@@ -92,34 +89,12 @@ func (step FlushStep) pass(ensembles []int) *wire.Error {
 	return nil
 }
 
-func (l *local) flushAll() *wire.Error {
-	if !l.server.Flushable {
-		return errNoFlush
-	}
-	var led []int
-	for ensemble, leader := range l.server.Backend.Routes().Leaders {
-		if leader.Node == l.server.Backend.Self() {
-			led = append(led, ensemble)
-		}
-	}
-	return FlushStep(l.flushFrom).empty(led)
-}
-
-func (l *local) flushFrom(cursors []uint64) ([]int, *wire.Error) {
-	places, surveys := make([]int, len(cursors)), make([]*survey, len(cursors))
-	for i, cursor := range cursors {
-		surveys[i] = &survey{ensemble: int(cursor / ScanPlaces), read: func(tx *kv.Txn) { places[i] = flush(cursor).run(tx) }}
-	}
-	_, err := l.survey(len(l.server.Backend.Routes().Leaders), surveys...)
-	return places, err
-}
-
 // flushPage serves TUTTI.FLUSH cursor, which is one step of a gateway's FLUSHALL.
 func flushPage(l *local, args command.Args) *wire.Error {
 	cursor, parseErr := strconv.ParseUint(string(args[1]), 10, 64)
-	ensemble, ensembles, err := l.server.namedEnsemble(cursor / ScanPlaces)
+	ensemble, ensembles, err := l.server.namedEnsemble(cursor / wire.ScanPlaces)
 	switch {
-	case !l.server.Flushable:
+	case !l.server.Dev:
 		return errNoFlush
 	case parseErr != nil:
 		return command.ErrInteger
@@ -129,5 +104,3 @@ func flushPage(l *local, args command.Args) *wire.Error {
 	}
 	return err
 }
-
-func (g *forwarder) flushAll() *wire.Error { return g.upstream.Flush(g.arrival()) }

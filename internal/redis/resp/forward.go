@@ -15,7 +15,6 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -29,28 +28,19 @@ import (
 // Gateway stands in for the Backend.
 type Gateway interface {
 	// Open returns the way to the cluster for a new connection.
-	Open(socket net.Conn, sender *kv.Sender, charged *fair.Account) Upstream
+	Open(socket net.Conn, sender *Sender, charged *fair.Account) Upstream
 	// ChecksPasswords reports whether the cluster does, so that callers must log in.
 	ChecksPasswords() bool
 	// Address returns where a cluster client on this socket should connect.
 	Address(socket net.Conn) (host string, port int)
 }
 
-// Passage carries one connection's commands to the cluster, with that connection's credentials and no others. Its calls must not overlap.
-type Passage interface {
+// Upstream carries one connection's commands to the cluster, with that connection's credentials and no others. Only the
+// connection's goroutine calls it. Times are those of arrival, from which the Upstream reckons its deadlines.
+type Upstream interface {
 	// Forward starts the bundled reads, and then some requests. It keeps no reference to the slice.
 	// Requests that share a slot take effect in the order in which it, Bundle and Span were given them.
 	Forward(requests []*Forwarded)
-	// Wait returns the keys' values and versions as soon as one differs, or nil if none does at the end. Every request must have finished.
-	Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]table.Entry, *wire.Error)
-	// Close is called when the connection ends, with every request finished.
-	Close()
-}
-
-// Upstream is the Passage of a gateway, which leaves much more to the cluster than a node does. Only the connection's
-// goroutine calls it. Times are those of arrival, from which the Upstream reckons its deadlines.
-type Upstream interface {
-	Passage
 	// Bundle reports whether a read can go by the short path, and if so keeps it for the next Forward. No request
 	// of its slot may be waiting for that call.
 	Bundle(read *Pipelined) bool
@@ -77,6 +67,10 @@ type Upstream interface {
 	Flush(arrived time.Time) *wire.Error
 	// Scan continues a SCAN of the cluster, and tries to find count keys. Options are SCAN's own, and slot is as in ScanSpan.
 	Scan(arrived time.Time, cursor uint64, count, slot int, options command.Args) (next uint64, keys [][]byte, err *wire.Error)
+	// Wait returns the keys' values and versions as soon as one differs, or nil if none does at the end.
+	Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]table.Entry, *wire.Error)
+	// Close is called when the connection ends.
+	Close()
 }
 
 // Forwarded is a command on its way through a gateway. It must be ended by one call of Reply or
@@ -94,7 +88,7 @@ type Forwarded struct {
 	// ReplyLimit is the longest reply for which there is room. Reserve raises it.
 	ReplyLimit int
 	// Received is when the command was read from its socket, or would have been without pacing. Arrived is later if it then had to wait
-	// for room, or for the answer to a command such as WATCH.
+	// for room, or for the answer to a command such as DBSIZE.
 	Received, Arrived time.Time
 	// Uses is all that it may read and write. Ticket is the Upstream's.
 	Uses   admission.Footprint
@@ -102,8 +96,6 @@ type Forwarded struct {
 
 	// reserved is the part of its cost that is for its reply.
 	reserved int
-	// watch, unless nil, takes the reply, and the client is told OK.
-	watch *command.Watch
 	// onTurn, unless nil, is started once all earlier replies have been sent. It belongs to replies.
 	onTurn func()
 	volley *replyBatch // or nil
@@ -137,7 +129,6 @@ func newForwarded() *Forwarded {
 
 func (f *Forwarded) recycle() {
 	f.Encoded, f.Uses, f.Ticket = nil, nil, nil
-	f.watch = nil
 	f.reserved = 0
 	f.Doubt = admission.RetryState{}
 	spareForwarded.Put(f)
@@ -160,10 +151,6 @@ func (f *Forwarded) Reply(reply []byte) {
 		if s.op.err == nil {
 			s.reply.Copy(reply)
 		}
-	case f.watch != nil:
-		_, stamps, _ := bytes.Cut(reply, []byte("\n"))
-		f.watch.SetStamps(stamps)
-		s.reply.OK()
 	case len(reply) > smallReply:
 		s.reply.Encoded(bytes.Clone(reply))
 		s.conn.forwarder.lengths.note(len(reply))
@@ -251,10 +238,9 @@ func (r *replies) offerTurn() {
 	r.first.forwarded.onTurn = nil
 }
 
-// forwarder is the executor of a gateway. On a node it is given only commands on keys, and has no upstream.
+// forwarder is the executor of a gateway.
 type forwarder struct {
 	conn     *conn
-	passage  Passage
 	upstream Upstream
 	// unsent is the requests that upstream has not been given yet, and unsentSlots has their slots.
 	unsent      []*Forwarded
@@ -326,7 +312,7 @@ func (g *forwarder) lineUp(f *Forwarded) (room bool) {
 	g.filling = nil
 	g.unsentCost += f.request.cost
 	room = g.conn.keepPlace(&f.request)
-	if !g.conn.server.isNode() && f.tooLarge() {
+	if f.tooLarge() {
 		f.Fail(errForwardSize)
 	} else {
 		g.unsent = append(g.unsent, f)
@@ -350,7 +336,7 @@ func (g *forwarder) encode(j job) *Forwarded {
 	return f
 }
 
-// describe fills in what the Passage needs to know of a job, apart from its times.
+// describe fills in what the Upstream needs to know of a job, apart from its times.
 func (f *Forwarded) describe(j job, resp3 bool) {
 	f.Slot, f.Writes, f.RESP3 = j.slot, j.writes, resp3
 	f.ReplyLimit = smallReply + j.cost + f.reserved
@@ -359,10 +345,6 @@ func (f *Forwarded) describe(j job, resp3 bool) {
 		f.Scripted, f.Doubt.Keep = body.HasScript(), body.Keep()
 		f.addCommand(body.Args)
 		body.AddTo(&f.Uses)
-	case *command.Watch:
-		f.watch = body
-		body.AddTo(&f.Uses)
-		f.addCommand(body.Command("TUTTI.STAMP"))
 	case *transaction:
 		f.Scripted = body.scripted
 		f.addTransaction(body)
@@ -395,22 +377,10 @@ func appendCommand(encoded []byte, args command.Args) []byte {
 }
 
 func (f *Forwarded) addTransaction(t *transaction) {
-	var stamps []byte
-	var commands []command.Args
-	for _, w := range t.Watches {
-		stamps = w.AppendStamps(stamps)
-		commands = append(commands, w.Command("WATCH"))
-	}
-	for _, call := range t.Calls {
-		commands = append(commands, call.Args)
-	}
-	if t.confined {
-		stamps = append(stamps, confinedMark...)
-	}
-	args := command.Args{[]byte("TUTTI.EXEC"), stamps}
-	for _, queued := range commands {
-		args = append(args, []byte(strconv.Itoa(len(queued))))
-		args = append(args, queued...)
+	args := command.Args{[]byte("TUTTI.EXEC")}
+	for _, queued := range t.Calls {
+		args = append(args, []byte(strconv.Itoa(len(queued.Args))))
+		args = append(args, queued.Args...)
 	}
 	f.addCommand(args)
 }
@@ -423,7 +393,7 @@ func (g *forwarder) submitUnsent() {
 		g.conn.budget.member.Charge(perReplyPacket + time.Duration(commands)*perForwarded)
 		g.countWrites(commands)
 		formVolleys(g.unsent)
-		g.passage.Forward(g.unsent)
+		g.upstream.Forward(g.unsent)
 		g.unsent = slices.Delete(g.unsent, 0, len(g.unsent))
 		g.unsentSlots, g.bundled, g.filling = slotSet{}, 0, nil
 	}
@@ -492,7 +462,8 @@ func (g *forwarder) logout() {
 func (g *forwarder) cutOff() { g.upstream.CutOff() }
 func (g *forwarder) close()  { g.upstream.Close() }
 
-func (g *forwarder) dbsize() *wire.Error {
+// dbsize serves DBSIZE.
+func (g *forwarder) dbsize(command.Args) *wire.Error {
 	g.conn.settle()
 	keys, err := g.upstream.Count(g.arrival())
 	if err != nil {
@@ -503,7 +474,14 @@ func (g *forwarder) dbsize() *wire.Error {
 	return nil
 }
 
-func (g *forwarder) scan(cursor uint64, o scanOptions, options command.Args) *wire.Error {
+// scan serves SCAN.
+func (g *forwarder) scan(args command.Args) *wire.Error {
+	cursor, o, err := parseScan(args)
+	if err != nil {
+		return err
+	}
+	g.conn.settle()
+	options := args[2:]
 	// The options are passed on as they are. No sensible ones come near these bounds.
 	const mostOptions, longestOption = 64, table.MaxKeyBytes
 	tooLong := func(option []byte) bool { return len(option) > longestOption }
@@ -517,16 +495,3 @@ func (g *forwarder) scan(cursor uint64, o scanOptions, options command.Args) *wi
 	}
 	return g.conn.writeScan(next, keys)
 }
-
-// gatewayID is the name of the one node that a gateway shows. Gateways are interchangeable, so they
-// all have the same.
-const gatewayID = 1
-
-// topology shows the gateway as a cluster of one node.
-func (g *forwarder) topology() *topology {
-	host, port := g.conn.server.Gateway.Address(g.conn.socket)
-	only := &master{Node: &meta.Node{ID: gatewayID}, id: redisID(gatewayID), host: host, port: port}
-	return newTopology(&meta.Routes{Leaders: make([]meta.Route, 1)}, gatewayID, []*master{only})
-}
-
-func (g *forwarder) clusterInfo() string { return g.topology().info() }

@@ -6,13 +6,59 @@ import (
 	"net/http/httptest"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/network/direct"
 	"github.com/brightgate/tutti/internal/network/tcp"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// dialTLS gives the server a second port, wrapped as a secured node's is, and connects to it.
+// holdingGateway keeps all commands until they are released.
+type holdingGateway struct {
+	fakeGateway
+
+	mu   sync.Mutex
+	held []*Forwarded
+}
+
+func (g *holdingGateway) Open(net.Conn, *Sender, *fair.Account) Upstream { return g }
+func (g *holdingGateway) Count(time.Time) (int, *wire.Error)             { return 0, nil }
+
+func (g *holdingGateway) Forward(requests []*Forwarded) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.held = append(g.held, requests...)
+}
+
+// awaitSender returns that of the first command.
+func (g *holdingGateway) awaitSender(f *fixture) (sender *Sender) {
+	f.await("a command has been forwarded", func() bool {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if len(g.held) > 0 {
+			sender = &g.held[0].request.conn.sender
+		}
+		return sender != nil
+	})
+	return sender
+}
+
+// release answers the commands so far, and returns their number.
+func (g *holdingGateway) release() int {
+	g.mu.Lock()
+	held := g.held
+	g.held = nil
+	g.mu.Unlock()
+	for _, f := range held {
+		f.Reply([]byte("+OK\r\n"))
+	}
+	return len(held)
+}
+
+// dialTLS gives the server a second port, wrapped as a secured gateway's is, and connects to it.
 func (f *fixture) dialTLS() net.Conn {
 	withCertificate := httptest.NewTLSServer(nil)
 	defer withCertificate.Close()
@@ -44,40 +90,21 @@ func TestAHangUpIsSeenBehindInputThatHasNotBeenRead(t *testing.T) {
 	for transport, dial := range transports {
 		for how, hangUp := range hangUps {
 			t.Run(transport+" "+how, func(t *testing.T) {
-				f := start(t, Config{})
+				gateway := new(holdingGateway)
+				f := start(t, Config{Gateway: gateway})
 				c := dial(f)
 				defer c.Close()
-				f.node.stall(true)
 				// DBSIZE waits for the write, and the connection is not read meanwhile.
 				c.Write([]byte("SET a 1\r\nDBSIZE\r\n"))
-				f.await("the write has been submitted", func() bool { return f.node.pending() == 1 })
-				var write fakeRequest
-				f.node.with(func() { write = f.node.waiting[0] })
-				if write.Sender.HungUp() {
+				sender := gateway.awaitSender(f)
+				defer gateway.release()
+				if sender.HungUp() {
 					t.Fatal("a client that is connected has hung up")
 				}
-				c.Write([]byte(strings.Repeat("SET a 2\r\n", 1000)))
+				c.Write([]byte(strings.Repeat("PING\r\n", 1500)))
 				hangUp(tcp.Underlying(c).(*net.TCPConn))
-				f.await("the hang-up is seen", write.Sender.HungUp)
-				f.node.stall(false)
-				f.await("the connection has ended", func() bool { return f.Stats().Connections == 0 })
-				f.dial().script("GET a => nil")
+				f.await("the hang-up is seen", sender.HungUp)
 			})
 		}
 	}
-}
-
-func TestAClientThatHalfClosesIsToldWhatDidNotRun(t *testing.T) {
-	f := start(t, Config{})
-	c := f.dial()
-	c.script("SET b 1 => OK")
-	f.node.stall(true)
-	c.send("SET a 1", "GET b", "TUTTI.BY abcdef0123456789 2000 SET c 1")
-	c.Conn.(*net.TCPConn).CloseWrite()
-	f.await("the writes have been submitted", func() bool { return f.node.pending() == 2 })
-	var write fakeRequest
-	f.node.with(func() { write = f.node.waiting[0] })
-	f.await("the hang-up is seen", func() bool { return !write.Sender.Connected(fakeNow) })
-	f.node.stall(false)
-	c.expect("ERR the write was not run...", "1", "OK", "closed")
 }

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // watchedNode is a fakeNode that can tell of changes to the ensemble of the key a, if they are made by put.
@@ -65,6 +67,8 @@ type appetite struct {
 	request func(i int) []byte
 	// times is how often it is sent, if more than once.
 	times int
+	// atGateway is set if no node serves it.
+	atGateway bool
 	// meanwhile, unless nil, follows the start of each connection.
 	meanwhile func(n *watchedNode)
 }
@@ -86,21 +90,20 @@ func appetites() []appetite {
 		{name: "a value that is then replaced", request: always(encode("GET", "{a}large")), meanwhile: overwrite},
 		{name: "reads behind writes", request: always(encode("SET", "{a}x", "1"), encode("SETBIT", "{a}medium", "0", "0"), encode("GET", "{a}medium")), times: 1000},
 		{name: "many keys", request: always(repeated("MGET", "{a}small", 4096)), times: 4},
-		{name: "many arguments", request: always(repeated("UNSUBSCRIBE", "", 32000))},
+		{name: "many arguments", atGateway: true, request: always(repeated("UNSUBSCRIBE", "", 32000))},
 		{name: "echoes", request: always(encode("ECHO", large)), times: 4},
 		{name: "large writes", request: always(encode("GETSET", "{a}large", large)), times: 4},
 		{name: "a half-sent request", request: always(encode("SET", "a", large)[:900_000])},
 		{name: "an open transaction", request: always(encode("MULTI"), bytes.Repeat(encode("SET", "a", "1"), 2000))},
-		{name: "watched keys", request: always(encode("HELLO", "3", "SETNAME", keepsWatch), repeated("WATCH", longKey, 2000))},
 		{name: "transactions with scripts", times: 8,
-			request: always(encode("TUTTI.EXEC", "", "2", "ECHO", large, "4", "EVAL_RO", "return 1", "1", "b"))},
+			request: always(encode("TUTTI.EXEC", "2", "ECHO", large, "4", "EVAL_RO", "return 1", "1", "b"))},
 		{name: "new scripts", times: 12, request: func(i int) []byte {
 			return encode("EVAL_RO", fmt.Sprintf("local a = %d return {%s}", i, strings.Repeat("-a,", 5000)), "1", "b")
 		}},
 		{name: "a script's reply", request: always(encode("EVAL", "return ('x'):rep(1e6)", "1", "a")), times: 4},
-		{name: "descriptions", request: always(encode("COMMAND"), encode("INFO"), encode("CLUSTER", "SHARDS"), encode("TUTTI.MAP")), times: 20},
-		{name: "scans", request: always(encode("SCAN", "0", "COUNT", "1000"), encode("DBSIZE")), times: 20},
-		{name: "a wait", request: always(encode(append([]string{"CAS.WAIT", "1000000"}, slices.Repeat([]string{longKey, "0"}, 1000)...)...))},
+		{name: "descriptions", request: always(encode("COMMAND"), encode("INFO"), encode("TUTTI.MAP")), times: 20},
+		{name: "scans", request: always(encode("TUTTI.SCAN", fmt.Sprint(watchedEnsemble*wire.ScanPlaces), "COUNT", "1000"), encode("TUTTI.COUNT", "0")), times: 20},
+		{name: "a wait", atGateway: true, request: always(encode(append([]string{"CAS.WAIT", "1000000"}, slices.Repeat([]string{longKey, "0"}, 1000)...)...))},
 		{name: "a snapshot", request: always(stream("{a}large"))},
 		{name: "a snapshot of keys that are then replaced", request: always(stream("{a}small")), meanwhile: overwrite},
 		{name: "changes under many prefixes", request: func(i int) []byte { return stream(longKey[:4+i%100]) },
@@ -131,7 +134,11 @@ func TestTheHeapStaysWithinWhatIsCharged(t *testing.T) {
 				for i := range 1000 {
 					node.put(fmt.Sprint("{a}small", i), make([]byte, 100))
 				}
-				s := NewServer(Config{Backend: node, Patience: time.Hour})
+				config := Config{Backend: node, Patience: time.Hour}
+				if a.atGateway {
+					config.Backend, config.Gateway = nil, new(fakeGateway)
+				}
+				s := NewServer(config)
 				defer s.Shutdown(t.Context())
 				before = min(before, liveHeap()) // The last case may still be ending.
 
@@ -139,7 +146,9 @@ func TestTheHeapStaysWithinWhatIsCharged(t *testing.T) {
 				for i := range connections {
 					near, far := net.Pipe()
 					defer near.Close()
-					s.admit(far)
+					if s.admit(far); !a.atGateway {
+						(&testClient{near, t, bufio.NewReader(near)}).greet()
+					}
 					running.Go(func() {
 						for n := range max(a.times, 1) {
 							near.Write(a.request(i + n*connections))
@@ -190,7 +199,7 @@ func untilStill(count *atomic.Int64) {
 func TestUnsubscribeKeepsNoUnchargedCopyOfItsArguments(t *testing.T) {
 	const connections, perConnection = 64, 160 << 10
 	request := repeated("UNSUBSCRIBE", "x", 8000)
-	s := NewServer(Config{Backend: newFakeNode(), Patience: time.Hour})
+	s := NewServer(Config{Gateway: new(fakeGateway), Patience: time.Hour})
 	defer s.Shutdown(t.Context())
 	before := liveHeap()
 	for range connections {

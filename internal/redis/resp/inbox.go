@@ -58,7 +58,7 @@ func (in *inbox) read() *wire.Error {
 	c.countReading(in, c.arrived)
 	size, full := cap(in.input), len(in.input) == cap(in.input)
 	if full || in.filled && size < busyInput {
-		size = min(2*size, limitsOf(c).Bytes+idleInput)
+		size = min(2*size, memberLimits.Bytes+idleInput)
 		var refusal *wire.Error
 		if !in.paceInput(size) {
 			refusal = errNoTime
@@ -78,7 +78,7 @@ func (in *inbox) read() *wire.Error {
 		return nil
 	}
 	c.budget.member.Stop()
-	n, err := listen(c, in.input[len(in.input):cap(in.input)])
+	n, err := c.socket.Read(in.input[len(in.input):cap(in.input)])
 	c.budget.member.Start()
 	c.budget.member.Charge(perWaking + time.Duration(n)*perInputByte)
 	closed := err == io.EOF
@@ -150,20 +150,17 @@ func (in *inbox) readRest(n int) (_ int, closed bool) {
 // Closing the connection would make stock clients send again the writes that came before it.
 func (in *inbox) refuseUnread(err *wire.Error) {
 	c := in.conn
-	args, abandoned := in.parser.Abandon(in.input, limitsOf(c))
+	args, abandoned := in.parser.Abandon(in.input, memberLimits)
 	if !abandoned {
 		c.evict()
 		return
 	}
 	c.beginBatch()
-	if len(args) > 0 && isWatch(args) {
-		c.transaction().failedWatches++
+	if len(args) > 0 && lookup(args[0]) == watchHandler {
+		err = c.refuseWatch(args)
 	}
 	if c.inMulti() {
 		c.multi.fail()
-		if c.multi.followsWatch() {
-			err = errNoRoom
-		}
 	}
 	c.fail(err)
 	c.answered[Other]++

@@ -38,14 +38,16 @@ func TestInfoSaysOfHowManyEnsemblesItsKeysAre(t *testing.T) {
 }
 
 func TestWhoMaySeeAndEndOtherClients(t *testing.T) {
-	_, root, bob, ann := startWithOperator(t)
+	f, root, _, ann := startWithOperator(t)
+	bob := f.connect() // as an operator's own tool would
+	bob.ask("AUTH bob x", "OK")
 	ann.script("CLIENT LIST => NOPERM...\nCLIENT KILL ID 1 => NOPERM...\nSLOWLOG GET => NOPERM...")
 	ann.matches("INFO memory keyspace", "^$")
 	bob.matches("INFO", "used_memory:3145728\r.*maxmemory:1073741824\r.*# Keyspace\r\ndb0:keys=7,expires=2,")
 	bob.script("CLIENT SETNAME till => OK\nCLIENT KILL ID 1 => NOPERM...\nSLOWLOG RESET => NOPERM...")
 	bob.Write(encode("CLIENT", "SETINFO", "LIB-NAME", "a b\nid=9\x1b"))
 	bob.expect("OK")
-	root.matches("CLIENT LIST USER bob", `^id=2 addr=\S+ laddr=\S+ name=till .* user=bob lib-name=a_b\\nid=9\\x1b tot-cmds=6\n$`)
+	root.matches("CLIENT LIST USER bob NAME till", `^id=4 addr=\S+ laddr=\S+ name=till .* user=bob lib-name=a_b\\nid=9\\x1b tot-cmds=6\n$`)
 	bob.matches("CLIENT LIST TYPE NORMAL", "^id=1 .*\nid=2 .*\nid=3 ")
 	root.script(`
 		CLIENT KILL 192.0.2.1:1 => ERR No such client
@@ -62,7 +64,7 @@ func TestAKilledClientLearnsWhatBecameOfItsWrite(t *testing.T) {
 	f.await("the write", func() bool { return f.node.pending() == 1 })
 	root.ask("CLIENT KILL USER bob", "1")
 	f.node.stall(false)
-	bob.expect("OK", "NOTAPPLIED an operator has ended...", "closed")
+	bob.expect("OK", "GOODBYE an operator has ended...", "closed")
 	ann.ask("PING", "PONG")
 }
 
@@ -92,7 +94,7 @@ func TestSamplesNameTagsAndClients(t *testing.T) {
 	if len(h.Tags) != 2 || h.Tags[0].Of != "{a}" || h.Tags[0].Requests != 5 || h.Tags[0].Writes != 1 || h.Tags[1].Of != `\u202e`+strings.Repeat("k", 93)+"..." {
 		t.Errorf("the tags are %+v", h.Tags)
 	}
-	if len(h.Clients) != 2 || h.Clients[0].Of != (Client{"bob", "127.0.0.1", "till", ""}) || h.Clients[1].Of.Library != GatewayLibrary || h.Total.Requests != 7 {
+	if len(h.Clients) != 2 || h.Clients[0].Of != (Client{"bob", "127.0.0.1", "till", "tutti-go"}) || h.Clients[1].Of.Library != GatewayLibrary || h.Total.Requests != 7 {
 		t.Errorf("the clients are %+v, of %+v", h.Clients, h.Total)
 	}
 }

@@ -43,7 +43,7 @@ func TestARequestThatWouldHoldTheMostIsRefused(t *testing.T) {
 	modest.Write(request[:800_000])
 	f.awaitBorrowed(900_000)
 	go greedy.Write(encode("MSET", "a", value, "{a}2", value, "{a}3", value))
-	greedy.expect("NOTAPPLIED ...")
+	greedy.expect("TRYAGAIN ...")
 	f.await("the refused request holds nothing", func() bool { return f.Stats().BufferBytes < 3<<19 })
 	f.dial().script("SET b " + strings.Repeat("v", 8000) + " => OK")
 	modest.Write(request[800_000:])
@@ -68,21 +68,13 @@ func TestSlowClientsAreDropped(t *testing.T) {
 
 func TestStrangersAreDropped(t *testing.T) {
 	f := start(t, Config{Patience: 50 * time.Millisecond, Authenticate: granting(func(_, _ string) auth.Role { return auth.None })})
-	f.dial().expect("NOAUTH ...", "closed")
+	f.connect().expect("NOAUTH ...", "closed")
 }
 
 func TestPendingWritesSlowAClientDown(t *testing.T) {
-	// The Go client, which alone asks about the crowd, is exempt from a tighter limit.
-	for _, greeting := range []string{"PING => PONG", "TUTTI.CROWD => 0"} {
-		pendingWritesAreBounded(t, greeting)
-	}
-}
-
-func pendingWritesAreBounded(t *testing.T, greeting string) {
 	const writes = 20_000
 	f := start(t, Config{})
 	c := f.dial()
-	c.script(greeting)
 	f.node.stall(true)
 	go c.Write(bytes.Repeat(encode("SET", "a", "1"), writes))
 	f.await("many writes are pending", func() bool { return f.node.pending() > 2000 })
@@ -104,5 +96,5 @@ func TestTransactionsAreBounded(t *testing.T) {
 func TestConnectionLimit(t *testing.T) {
 	f := start(t, Config{MaxConnections: 1})
 	f.dial().script("PING => PONG")
-	f.dial().expect("ERR max number of clients reached", "closed")
+	f.connect().expect("ERR max number of clients reached", "closed")
 }

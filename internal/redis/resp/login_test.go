@@ -34,7 +34,7 @@ func onePassword(_, password string) auth.Role {
 func TestNothingAStrangerSendsProlongsItsTime(t *testing.T) {
 	// Were each to renew the time, the requests would run out only after far longer than the test waits.
 	const patience, pause = 300 * time.Millisecond, 100 * time.Millisecond
-	c := start(t, Config{Patience: patience, Authenticate: granting(onePassword)}).dial()
+	c := start(t, Config{Patience: patience, Authenticate: granting(onePassword)}).connect()
 	for range 5 * patience / pause {
 		c.send("RESET")
 		if c.reply() != "RESET" {
@@ -47,7 +47,7 @@ func TestNothingAStrangerSendsProlongsItsTime(t *testing.T) {
 
 func TestAMemberThatResetsMustAuthenticateAgain(t *testing.T) {
 	f := start(t, Config{Patience: time.Second, Authenticate: granting(onePassword)})
-	member, reset := f.dial(), f.dial()
+	member, reset := f.connect(), f.connect()
 	member.script("AUTH right => OK")
 	reset.script("AUTH right => OK\nRESET => RESET")
 	reset.expect("NOAUTH Authentication took too long.", "closed")
@@ -56,7 +56,7 @@ func TestAMemberThatResetsMustAuthenticateAgain(t *testing.T) {
 
 func TestAStrangerMaySendOnlyALittle(t *testing.T) {
 	f := start(t, Config{Patience: time.Hour, Authenticate: granting(onePassword)})
-	requests, blanks := f.dial(), f.dial()
+	requests, blanks := f.connect(), f.connect()
 	requests.send(slices.Repeat([]string{"PING"}, maxStrangerRequests+10)...)
 	requests.expect(append(slices.Repeat([]string{"NOAUTH ..."}, maxStrangerRequests+1), "closed")...)
 	blanks.Write(bytes.Repeat([]byte("\n"), maxStrangerBytes+1))
@@ -84,7 +84,7 @@ func TestGuessesAreBoundedAndLogged(t *testing.T) {
 	const connections = 6
 	began := time.Now()
 	for range connections {
-		c := f.dial()
+		c := f.connect()
 		// Neither a right password nor RESET gives the connection more guesses.
 		go io.WriteString(c, strings.Repeat("AUTH hunter2\r\nAUTH right\r\nRESET\r\n", 100))
 		c.expect(slices.Repeat([]string{"WRONGPASS ...", "OK", "RESET"}, maxWrongPasswords-1)...)
@@ -108,17 +108,17 @@ func TestStrangersCannotKeepMembersOut(t *testing.T) {
 	f := start(t, Config{MaxConnections: places, Patience: time.Hour, Authenticate: granting(onePassword)})
 	var strangers, members []*testClient
 	for range 2 * places {
-		strangers = append(strangers, f.dial())
+		strangers = append(strangers, f.connect())
 	}
 	for range places {
-		c := f.dial()
+		c := f.connect()
 		c.script("AUTH right => OK")
 		members = append(members, c)
 	}
 	for _, c := range strangers {
 		c.expect("closed")
 	}
-	f.dial().expect("ERR max number of clients reached")
+	f.connect().expect("ERR max number of clients reached")
 	for _, c := range members {
 		c.script("PING => PONG")
 	}

@@ -117,7 +117,7 @@ func (a *lookahead) free() {
 // parseAhead fills a with the requests that come before any error, and returns their size.
 func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error) {
 	a.reset()
-	limits, most := limitsOf(c), aheadRequests
+	limits, most := memberLimits, aheadRequests
 	if c.role == auth.None {
 		limits, most = strangerLimits, 1 // It may be AUTH, which changes the limits.
 	}

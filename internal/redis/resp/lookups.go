@@ -22,7 +22,7 @@ func (s *slotSet) has(slot int) bool { return s[uint(slot)/64%uint(len(s))]>>(ui
 // readsPlainly reports whether a read would pass check, and be run at once. Only commands that are not plain change that.
 func (l *local) readsPlainly() bool {
 	c := l.conn
-	return c.role != auth.None && !c.caching && c.multi == nil && c.stream == nil && len(c.subscriptions) == 0
+	return c.greeted && c.role != auth.None && !c.caching && c.multi == nil && c.stream == nil
 }
 
 func (s *session) mayName(p *parsed) bool {
@@ -41,16 +41,14 @@ func (l *local) prepare(a *lookahead) {
 		awaited.add(req.Slot)
 	}
 	plainSoFar := l.readsPlainly()
-	l.lessons.readsAhead = false
 	for i := range a.requests {
 		p := &a.requests[i]
 		plainSoFar = plainSoFar && p.plain()
 		if !p.hasKeys() {
 			continue
 		}
-		l.lessons.readsAhead = l.lessons.readsAhead || !p.call.Spec.Writes
 		id := quorum.EnsembleID(slot.Ensemble(p.slot, cluster.Ensembles))
-		if plainSoFar && p.listing != 0 && !awaited.has(p.slot) && c.mayName(p) && l.mayLookUp(p) && a.addLookup(p, id) {
+		if plainSoFar && p.listing != 0 && !awaited.has(p.slot) && c.mayName(p) && a.addLookup(p, id) {
 			continue
 		}
 		awaited.add(p.slot)
@@ -105,7 +103,6 @@ func (l *local) answerLookup(a *lookahead, p *parsed) bool {
 	p.listing.Write(c.out, p.lookup.Keys)
 	c.out.RESP3 = c.resp3
 	c.answered[Read]++
-	l.lessons.served = true
 	return true
 }
 

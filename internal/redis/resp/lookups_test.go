@@ -34,12 +34,11 @@ func TestARelayedLookupKeepsToItsRoom(t *testing.T) {
 
 func TestAReadFollowsAnEarlierWriteOfItsPipelineAtAnyDistance(t *testing.T) {
 	f := start(t, Config{})
-	for _, c := range []*testClient{f.dial(), f.dial().smart()} { // Only a stock client's order is also kept by steering.
-		for _, between := range []int{0, 1, aheadRequests, 2 * aheadRequests} {
-			c.script("SET a old => OK")
-			c.send(slices.Concat([]string{"GET a", "SET a new"}, slices.Repeat([]string{"GET b"}, between), []string{"GET a"})...)
-			c.expect(slices.Concat([]string{"old", "OK"}, slices.Repeat([]string{"nil"}, between), []string{"new"})...)
-		}
+	c := f.dial()
+	for _, between := range []int{0, 1, aheadRequests, 2 * aheadRequests} {
+		c.script("SET a old => OK")
+		c.send(slices.Concat([]string{"GET a", "SET a new"}, slices.Repeat([]string{"GET b"}, between), []string{"GET a"})...)
+		c.expect(slices.Concat([]string{"old", "OK"}, slices.Repeat([]string{"nil"}, between), []string{"new"})...)
 	}
 }
 
@@ -85,6 +84,7 @@ func BenchmarkReadsOfASale(b *testing.B) {
 		batches[i/depth] = append(batches[i/depth], encode(args...)...)
 	}
 	served := newConn(f.Server, discard{f.dial().Conn}, 0)
+	served.greeted = true
 	b.ResetTimer()
 	for i := range b.N / depth {
 		served.input = append(served.input, batches[i%len(batches)]...)

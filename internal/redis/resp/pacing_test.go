@@ -13,7 +13,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/wait"
-	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -45,9 +45,9 @@ func TestARequestThatCannotBeReadInTimeIsRefusedAndTheNextIsServed(t *testing.T)
 		requests [][]byte
 		replies  []string
 	}{
-		{[][]byte{encode("INCR", "b"), large, encode("INCR", "b")}, []string{"1", "NOTAPPLIED too many...", "2"}},
-		{[][]byte{encode("MULTI"), encode("SET", "a", "x"), large, encode("EXEC")}, []string{"OK", "QUEUED", "NOTAPPLIED...", "EXECABORT..."}},
-		{[][]byte{watch, encode("MULTI"), encode("SET", "a", "x"), encode("EXEC")}, []string{"NOTAPPLIED...", "OK", "QUEUED", "nil"}},
+		{[][]byte{encode("INCR", "b"), large, encode("INCR", "b")}, []string{"1", "TRYAGAIN too many...", "2"}},
+		{[][]byte{encode("MULTI"), encode("SET", "a", "x"), large, encode("EXEC")}, []string{"OK", "QUEUED", "TRYAGAIN...", "EXECABORT..."}},
+		{[][]byte{watch, encode("MULTI"), encode("SET", "a", "x"), encode("EXEC")}, []string{"NOWATCH...", "OK", "QUEUED", "EXECABORT..."}},
 	} {
 		client := f.dial()
 		go client.Write(slices.Concat(c.requests...))
@@ -57,7 +57,9 @@ func TestARequestThatCannotBeReadInTimeIsRefusedAndTheNextIsServed(t *testing.T)
 }
 
 // tooBusy reports whether a reply says that a request's time ran out, as it may on a busy machine.
-func tooBusy(reply string) bool { return strings.HasPrefix(reply, "NOTAPPLIED too many") }
+func tooBusy(reply string) bool {
+	return strings.Contains(reply, " too many scripts or large requests")
+}
 
 const testDelay = 500 * time.Millisecond
 
@@ -98,16 +100,22 @@ func TestTimeSpentWaitingOnANodeCountsTowardsTheTimeout(t *testing.T) {
 type fakeGateway struct {
 	Upstream
 	saw func(*Forwarded)
+	// grants, unless nil, has the users, whose passwords may be anything.
+	grants map[string]*auth.Grant
 }
 
-func (g *fakeGateway) Open(net.Conn, *kv.Sender, *fair.Account) Upstream { return g }
-func (g *fakeGateway) ChecksPasswords() bool                             { return false }
-func (g *fakeGateway) Address(net.Conn) (string, int)                    { return "", 0 }
-func (g *fakeGateway) Bundle(*Pipelined) bool                            { return false }
-func (g *fakeGateway) Expect(bool) time.Duration                         { return 0 }
-func (g *fakeGateway) CutOff()                                           {}
-func (g *fakeGateway) Close()                                            {}
-func (g *fakeGateway) Logout()                                           {}
+func (g *fakeGateway) Open(net.Conn, *Sender, *fair.Account) Upstream { return g }
+func (g *fakeGateway) ChecksPasswords() bool                          { return g.grants != nil }
+func (g *fakeGateway) Address(net.Conn) (string, int)                 { return "", 0 }
+func (g *fakeGateway) Bundle(*Pipelined) bool                         { return false }
+func (g *fakeGateway) Expect(bool) time.Duration                      { return 0 }
+func (g *fakeGateway) CutOff()                                        {}
+func (g *fakeGateway) Close()                                         {}
+func (g *fakeGateway) Logout()                                        {}
+
+func (g *fakeGateway) Login(_ time.Time, _, user, _ string) (*auth.Grant, *wire.Error) {
+	return g.grants[user], nil
+}
 
 func (g *fakeGateway) Wait(ctx context.Context, end time.Time, _ []watch.Seen) ([]table.Entry, *wire.Error) {
 	wait.For(ctx, time.Until(end))

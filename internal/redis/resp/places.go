@@ -12,7 +12,6 @@ type places struct {
 	byAddress map[netip.Addr]held
 	tunnelled int // the sum of that part of byAddress
 	tunnels   int // open or being opened
-	dialled   int // by DialOnward
 }
 
 func newPlaces(most int) places {
@@ -85,4 +84,4 @@ func (p *places) hoardedPlace(newcomer netip.Addr) *conn {
 }
 
 // placesTaken counts what MaxConnections bounds.
-func (p *places) placesTaken() int { return len(p.conns) - len(p.evicted) + p.tunnels + p.dialled }
+func (p *places) placesTaken() int { return len(p.conns) - len(p.evicted) + p.tunnels }

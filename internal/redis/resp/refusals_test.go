@@ -1,38 +1,49 @@
 package resp
 
 import (
+	"net"
 	"testing"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// Any caller can send one through a library's pool, and the connection then goes on to carry others' pipelines.
-func TestATuttiCommandDoesNotMakeAStockClientSmart(t *testing.T) {
-	f := start(t, Config{})
-	f.node.with(func() { f.node.outcome = kv.Electing })
-	for _, opening := range []string{"TUTTI.MAP => [...", "PING => PONG\nTUTTI.CLUSTER => [...", introduction + "\nTUTTI.CLUSTER => [...", "HELLO 2 => [...\nTUTTI.CLUSTER => [..."} {
-		f.dial().script(opening + "\nTUTTI.CLOCK => [...\nINCR a => NOTAPPLIED...")
+// introduced opens the connection as a library that names itself.
+func (c *testClient) introduced() *testClient {
+	c.t.Helper()
+	c.script("CLIENT SETINFO LIB-NAME some-library => OK")
+	return c
+}
+
+// refusingGateway fails every command.
+type refusingGateway struct {
+	fakeGateway
+	refusal *wire.Error
+}
+
+func (g *refusingGateway) Open(net.Conn, *Sender, *fair.Account) Upstream { return g }
+
+func (g *refusingGateway) Forward(requests []*Forwarded) {
+	for _, f := range requests {
+		f.Fail(g.refusal)
 	}
-	f.dial().script("TUTTI.CLUSTER => [...\nINCR a => NOTAPPLIED...")
-	f.dial().introduced().script("TUTTI.BY clock 1 INCR a => NOTAPPLIED...")
-	f.dial().script("TUTTI.BY clock 1 INCR a => TRYAGAIN...\nINCR a => NOTAPPLIED...")
-	f.dial().smart().script("INCR a => TRYAGAIN...")
+}
+
+func TestAStockClientIsNeverInvitedToSendAPipelineAgain(t *testing.T) {
+	for _, outcome := range []kv.Outcome{kv.Electing, kv.Overloaded, kv.Late, kv.NoQuorum, kv.Closed, kv.Renamed} {
+		c := start(t, Config{Gateway: &refusingGateway{refusal: failures[outcome]}}).dial()
+		// Any caller can send a greeting through a library's pool, and the connection then goes on to carry others' pipelines.
+		c.script(greeting + " => ERR this is a gateway...\nSET b 1 => NOTAPPLIED " + failures[outcome].Text)
+	}
 }
 
 func TestNoRefusalOfASilentClientCanPassForAnAbsentKey(t *testing.T) {
-	f := start(t, Config{})
-	f.node.with(func() { f.node.outcome = kv.Electing })
+	f := start(t, Config{Gateway: &refusingGateway{refusal: failures[kv.Electing]}})
 	for _, command := range []string{"GET a", "EXISTS a", "GETDEL a", "SET a 1 NX GET"} {
 		f.dial().script(command + " => CLUSTERDOWN_NOTAPPLIED ...")
 		f.dial().script("HELLO 2 => [...\n" + command + " => NOTAPPLIED ...")
 		f.dial().introduced().script(command + " => NOTAPPLIED ...")
 	}
 	f.dial().script("SET a get => NOTAPPLIED ...")
-}
-
-// Clients of release 0.2 compare the whole reply with the one that they first got, and take any other for another cluster's.
-func TestABareQuestionForTheClusterIsAnsweredAsItFirstWas(t *testing.T) {
-	f := start(t, Config{})
-	id := f.node.Meta().Cluster.ID.String()
-	f.dial().script("TUTTI.CLUSTER => [" + id + " " + id[:8] + " 0]\nTUTTI.CLUSTER anywhere:1 => [" + id + " " + id + " 0]")
 }

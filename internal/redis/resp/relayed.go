@@ -31,8 +31,6 @@ type terms struct {
 	// shared is set if other callers' commands may be waiting behind these. A command that is not an
 	// ordinary one then gets errCostly.
 	shared bool
-	// announcement, unless nil, must still stand when a write starts.
-	announcement *announced
 }
 
 // errCostly tells a gateway to send a command again, on a connection where it may wait for its turn.
@@ -80,9 +78,7 @@ func splitCommands(list command.Args, commands []command.Args) ([]command.Args, 
 // 2 or 3, followed by w if the connection is the caller's alone for now, so that commands may wait.
 // Then the reply is always an array, which ends with what the commands have cost, in microseconds.
 // For writes, the protocol ends with four bytes that stand for the caller.
-func (l *local) relay(args command.Args) *wire.Error { return l.relayUnder(nil, args) }
-
-func (l *local) relayUnder(a *announced, args command.Args) *wire.Error {
+func (l *local) relay(args command.Args) *wire.Error {
 	c := l.conn
 	var one [1]command.Args
 	commands, wellFormed := splitCommands(args[3:], one[:0])
@@ -95,7 +91,7 @@ func (l *local) relayUnder(a *announced, args command.Args) *wire.Error {
 		protocol, l.tx.Pass.Caller = protocol[:at], binary.LittleEndian.Uint32(protocol[at:])
 	}
 	protocol, mayWait := bytes.CutSuffix(protocol, []byte("w"))
-	c.terms = terms{replyLimit: int(min(limit, maxReply)), shared: !mayWait, announcement: a}
+	c.terms = terms{replyLimit: int(min(limit, maxReply)), shared: !mayWait}
 	var began time.Time
 	if mayWait {
 		began = time.Now()
@@ -135,20 +131,15 @@ func (c *conn) setProtocol(resp3 bool) {
 	c.out.RESP3 = resp3
 }
 
-// confinedMark follows the stamps of a transaction whose scripts may write only watched keys. A node that does not know it ignores it.
-const confinedMark = "c"
-
-// execRelayed serves TUTTI.EXEC stamps n argument... [n argument...], which is a whole
-// transaction. The stamps are what TUTTI.STAMP said of the keys of the WATCH commands in it.
+// execRelayed serves TUTTI.EXEC n argument... [n argument...], which is a whole transaction.
 func (l *local) execRelayed(args command.Args) *wire.Error {
 	c := l.conn
-	stamps := args[1]
-	commands, wellFormed := splitCommands(args[2:], nil)
+	commands, wellFormed := splitCommands(args[1:], nil)
 	if !wellFormed || c.multi != nil {
 		return errRelayed
 	}
 	defer c.endTransaction()
-	t := c.transaction()
+	t := c.beginTransaction()
 	for _, queued := range commands {
 		h := lookup(queued[0])
 		at, err := c.check(h, queued)
@@ -158,23 +149,12 @@ func (l *local) execRelayed(args command.Args) *wire.Error {
 		if err != nil {
 			return err
 		}
-		switch {
-		case h.Name == "watch":
-			w := command.NewWatch(queued[1:])
-			rest, ok := w.SetStamps(stamps)
-			if !ok {
-				return errRelayed
-			}
-			stamps = rest
-			t.Watches = append(t.Watches, w)
-		case h.queueable():
-			t.addCall(&c.call)
-		default:
+		if !h.queueable() {
 			return errRelayed
 		}
+		t.addCall(&c.call)
 		t.addSlot(at)
 	}
-	t.open, t.confined = true, string(stamps) == confinedMark
 	return c.exec(nil)
 }
 
@@ -216,19 +196,13 @@ func (s *Server) namedEnsemble(number uint64) (ensemble, ensembles int, err *wir
 
 // surveyOne reads one ensemble, and redirects the client if another node leads it.
 func (l *local) surveyOne(number uint64, read func(*kv.Txn)) *wire.Error {
-	c := l.conn
-	ensemble, ensembles, err := c.server.namedEnsemble(number)
+	ensemble, ensembles, err := l.server.namedEnsemble(number)
 	if err != nil {
 		return err
 	}
 	l.submitUnsent()
-	s := &survey{ensemble: ensemble, read: read}
-	_, err = l.survey(ensembles, s)
-	if s.outcome == kv.Moved {
-		first, _ := slot.Range(ensemble, ensembles)
-		return c.server.redirect(c.server.Backend.Meta(), first, s.leader)
-	}
-	return err
+	first, _ := slot.Range(ensemble, ensembles)
+	return l.readNow(first, read)
 }
 
 // countEnsemble serves TUTTI.COUNT ensemble, which is DBSIZE for one ensemble.
@@ -258,9 +232,9 @@ func (l *local) scanEnsemble(args command.Args) *wire.Error {
 	}
 	var keys [][]byte
 	var next int
-	err = l.surveyOne(cursor/ScanPlaces, func(tx *kv.Txn) {
+	err = l.surveyOne(cursor/wire.ScanPlaces, func(tx *kv.Txn) {
 		keys = keys[:0]
-		next, _ = o.names(tx, c).Scan(int(cursor%ScanPlaces), o.count, func(e table.Entry) { keys = append(keys, e.Key) })
+		next, _ = o.names(tx, c).Scan(int(cursor%wire.ScanPlaces), o.count, func(e table.Entry) { keys = append(keys, e.Key) })
 	})
 	if err != nil {
 		return err

@@ -25,7 +25,6 @@ type operation struct {
 	budget *budget
 	loan   *fair.Loan
 	terms  terms
-	course course
 	toll   toll
 	plenty basket.PlentyHint
 
@@ -54,15 +53,6 @@ func (o *operation) exec(tx *kv.Txn) bool {
 	o.out.Rewind(o.start)
 	if o.terms.wouldOvertake() {
 		o.err = errEarlierFirst
-		return false
-	}
-	if a := o.terms.announcement; a != nil && o.writes && tx != nil && !a.board.Stands(a.Token, tx.Epoch()) {
-		o.err = errVoid
-		o.terms.refuse()
-		return false
-	}
-	if o.course.bound() {
-		o.err = errBounced
 		return false
 	}
 	if o.toll.begin(tx, o.writes) {
@@ -143,7 +133,7 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 	c.setOperation(body, writes)
 	c.op.toll = tollFor(body, &c.call)
 	// It must not overtake a request for the same keys, so then it is run only to learn its cost.
-	behind := l.staysOn(slot) || slices.ContainsFunc(l.unsent, func(s *submitted) bool { return s.Slot == slot })
+	behind := slices.ContainsFunc(l.unsent, func(s *submitted) bool { return s.Slot == slot })
 	if call, isCall := body.(*command.Call); writes && isCall && call.Spec.IsStep() {
 		if isSmall(call) && !(*command.Estimate)(call).IsNeeded() {
 			return false, nil
@@ -156,9 +146,7 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 		}
 		c.op.terms = terms{}
 	}
-	// A write without a deadline may be a stock client's resend, which settles the first copy
-	// only by coming after it.
-	l.tx.MayPass = c.outstanding.near(slot).Load() == 0 && (!writes || c.startBy != 0)
+	l.tx.MayPass = c.outstanding.near(slot).Load() == 0
 	done = l.read(slot)
 	if c.op.toll.short() && !c.terms.shared {
 		done, err = l.tryPaying(slot)
@@ -188,11 +176,7 @@ func (l *local) read(slot int) bool {
 
 // runCall answers or submits the command in hand.
 func (c *conn) runCall(slot int) *wire.Error {
-	x, err := executorFor(c, slot)
-	if err != nil {
-		return err
-	}
-	writes := c.call.Spec.Writes
+	x, writes := c.executor, c.call.Spec.Writes
 	if c.call.HasScript() {
 		if done, err := x.tryScripts(slot, writes, nil); done {
 			return err
@@ -223,11 +207,10 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	s = l.warming.take(len(l.unsent) > 0)
 	s.fill(c, j)
 	s.Pass = l.tx.Pass
-	// A smart client's connection is shared, and all that follows a reply would wait with it.
-	s.Pass.Waits, s.Pass.OnlyReads = !c.smart, c.role < auth.Write
+	// The connection is shared, and all that follows a reply would wait with it.
+	s.Pass.Waits, s.Pass.OnlyReads = false, c.role < auth.Write
 	identify(&s.Pass, c.chargedAs)
 	s.op.plenty = c.server.plenty.hintFor(j.body)
-	s.holding, c.holding = c.holding, nil
 	s.cost += l.likelyReply
 	l.likelyReply = 0
 	call, isCall := j.body.(*command.Call)
@@ -246,9 +229,6 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 
 // keepPlace gives s the next place among the replies, and reports whether there is room for more requests.
 func (c *conn) keepPlace(s *submitted) bool {
-	if steers(c) {
-		c.local.steering.join(s)
-	}
 	room := c.replies.enqueue(c.out, s)
 	c.outstanding.near(s.Slot).Add(1)
 	c.queued = true
@@ -259,7 +239,6 @@ var failures = [...]*wire.Error{
 	kv.Electing:   wire.Errorf(wire.TryAgain, "the slot's ensemble is electing a leader, or its leader does not know the time; see tutti status"),
 	kv.Overloaded: wire.Errorf(wire.TryAgain, "the node is overloaded"),
 	kv.Late:       wire.Errorf(wire.TryAgain, "the request could not start in time, because the node is overloaded, was paused or has restarted; it changed nothing"),
-	kv.HungUp:     wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes"),
 	kv.NoQuorum:   wire.Errorf(wire.ClusterDown, "too few of the slot's peers can be reached; see tutti status"),
 	kv.Full:       wire.Errorf(wire.OutOfMemory, "the node is out of memory or disk space; reads and deletes still work"),
 	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", table.MaxWriteBytes),
@@ -269,16 +248,6 @@ var failures = [...]*wire.Error{
 	kv.Renamed:    errRenamed,
 	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be"),
 }
-
-// failureOf returns the error for an outcome, on a connection that may be the end of a tunnel.
-func failureOf(outcome kv.Outcome, tunnelled bool) *wire.Error {
-	if outcome == kv.HungUp && tunnelled {
-		return errTunnelledWrite
-	}
-	return failures[outcome]
-}
-
-func isMoved(err *wire.Error) bool { return err != nil && err.Code == wire.Moved }
 
 func (s *Server) redirect(state *meta.State, slot int, leader quorum.NodeID) *wire.Error {
 	node := state.Node(leader)

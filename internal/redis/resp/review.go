@@ -45,9 +45,6 @@ func (in *inbox) setDeadline() {
 		deadline = time.Now().Add(c.server.reviewInterval())
 	}
 	c.socket.SetReadDeadline(deadline)
-	if c.server.closing.Load() && c.watching() {
-		c.socket.SetReadDeadline(c.graceEnd(c.server))
-	}
 }
 
 // review takes back what the connection's input and transaction have held for too long. It returns

@@ -16,17 +16,13 @@ func repeated(name, key string, n int) []byte {
 
 func TestAnIdleTransactionGivesItsMemoryBack(t *testing.T) {
 	f := start(t, Config{Patience: 600 * time.Millisecond})
-	queued, watching, small := f.dial(), f.dial().watcher(), f.dial().watcher()
-	small.script("WATCH b => OK\nMULTI => OK\nSET b 1 => QUEUED")
+	queued, small := f.dial(), f.dial()
+	small.script("MULTI => OK\nSET b 1 => QUEUED")
 	// Each request is small, so that only the transaction borrows.
 	queued.script("MULTI => OK\n" + strings.Repeat("SET a 1 => QUEUED\n", 100))
-	watching.script("WATCH" + strings.Repeat(" c", 200) + " => OK")
 	f.await("nothing is borrowed", func() bool { return f.Stats().BufferBytes == 0 })
 
 	queued.script("SET a 2 => QUEUED\nEXEC => EXECABORT ...\nGET a => nil")
-	// The watch is gone, so this must neither run nor be invited to run elsewhere.
-	f.node.giveAway(1)
-	watching.script("MULTI => OK\nSET c 1 => QUEUED\nEXEC => nil")
 	small.script("EXEC => [OK]")
 }
 
@@ -61,10 +57,10 @@ func TestAClientCannotKeepAReplyBySippingAtIt(t *testing.T) {
 
 func TestRepliesAreBounded(t *testing.T) {
 	f := start(t, Config{BufferBytes: 8 << 20, Patience: time.Hour})
-	c, value := f.dial().introduced(), strings.Repeat("v", table.MaxValueBytes)
+	c, value := f.dial(), strings.Repeat("v", table.MaxValueBytes)
 	c.Write(encode("SET", "a", value))
 	c.expect("OK")
-	for values, refusal := range map[int]string{33: "ERR the reply would exceed ...", 20: "NOTAPPLIED ..."} {
+	for values, refusal := range map[int]string{33: "ERR the reply would exceed ...", 20: "TRYAGAIN ..."} {
 		read := repeated("MGET", "a", values)
 		c.Write(read)
 		c.expect(refusal)
@@ -72,9 +68,6 @@ func TestRepliesAreBounded(t *testing.T) {
 		c.Write(slices.Concat(encode("MULTI"), read, encode("DEL", "a"), encode("EXEC"), encode("EXISTS", "a")))
 		c.expect("OK", "QUEUED", "QUEUED", refusal, "1")
 	}
-	watcher := f.dial().watcher()
-	watcher.Write(slices.Concat(encode("WATCH", "a"), encode("MULTI"), repeated("MGET", "a", 20), encode("EXEC")))
-	watcher.expect("OK", "OK", "QUEUED", "nil")
 	// The second waits behind a write, and so borrows by another path.
 	c.Write(slices.Concat(repeated("MGET", "a", 2), encode("SET", "{a}2", "x"), repeated("MGET", "a", 2)))
 	both := "[" + value + " " + value + "]"
@@ -82,14 +75,13 @@ func TestRepliesAreBounded(t *testing.T) {
 }
 
 func TestOneAtomicStepNamesOnlySoManyKeys(t *testing.T) {
-	c := start(t, Config{}).dial().introduced()
+	c := start(t, Config{}).dial()
 	go c.Write(slices.Concat(
 		repeated("EXISTS", "a", command.MaxKeys), repeated("EXISTS", "a", command.MaxKeys+1), repeated("MSET", "a", 2*command.MaxKeys),
 		encode(append([]string{"COMMAND", "INFO"}, slices.Repeat([]string{"get"}, 1000)...)...),
 		encode("CONFIG", "GET", strings.Repeat("*", 1000))))
 	c.expect("0", "ERR a command may name at most 4096 keys", "OK",
 		"ERR ask about at most ...", "ERR ask about at most ...")
-	watcher := start(t, Config{}).dial().watcher()
-	go watcher.Write(slices.Concat(repeated("WATCH", "a", command.MaxKeys-1), encode("MULTI"), encode("PING"), encode("PING"), encode("EXEC")))
-	watcher.expect("OK", "OK", "QUEUED", "ERR the transaction is too large", "EXECABORT ...")
+	go c.Write(slices.Concat(encode("MULTI"), repeated("EXISTS", "a", command.MaxKeys-1), encode("PING"), encode("PING"), encode("EXEC")))
+	c.expect("OK", "QUEUED", "QUEUED", "ERR the transaction is too large", "EXECABORT ...")
 }

@@ -139,7 +139,7 @@ func pickCall(call *command.Call, args command.Args) (among int) {
 		case "tutti.relay":
 			list = args[3:]
 		case "tutti.exec":
-			list = args[2:]
+			list = args[1:]
 		default:
 			*call = command.Call{Spec: h.Spec, Args: args}
 			if _, err := h.slotOf(call); err != nil {

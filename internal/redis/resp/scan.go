@@ -2,9 +2,7 @@ package resp
 
 import (
 	"bytes"
-	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/slot"
@@ -22,16 +20,12 @@ const maxScanCount = 1000
 // the product of their lengths.
 const maxScanMatching = 32 * maxScanCount
 
-// perSurvey is the price of asking one ensemble.
-const perSurvey = 2 * time.Microsecond
-
-// survey is a request about a whole ensemble. It is served like any other, so that SCAN and DBSIZE
-// agree with other commands on which keys have ended.
+// survey is a read that is no command. It is served like any other, so that SCAN and DBSIZE agree with
+// other commands on which keys have ended.
 type survey struct {
-	ensemble int
-	read     func(*kv.Txn)
-	outcome  kv.Outcome
-	leader   quorum.NodeID // if the outcome is Moved
+	read    func(*kv.Txn)
+	outcome kv.Outcome
+	leader  quorum.NodeID // if the outcome is Moved
 }
 
 // Run implements kv.Op.
@@ -44,78 +38,41 @@ type reader struct {
 	tx kv.Txn
 }
 
-// survey runs surveys side by side, and reports whether any had to wait for a commit. Clients are
-// being sent here for their ensembles, so one that fails must not be left out silently.
-func (r *reader) survey(ensembles int, surveys ...*survey) (waited bool, err *wire.Error) {
-	var requests []*kv.Request
-	var finished sync.WaitGroup
+// readNow runs a read as a request like any other, and returns when its result may be shown.
+func (r *reader) readNow(at int, read func(*kv.Txn)) *wire.Error {
+	op := &survey{read: read}
+	backend := r.server.Backend
 	r.tx.MayPass = false
-	for _, s := range surveys {
-		r.server.announcements.Survey(slot.Range(s.ensemble, ensembles))
-		first, _ := slot.Range(s.ensemble, ensembles)
-		if r.server.Backend.Read(first, &r.tx, s) {
-			continue
-		}
-		finished.Add(1)
-		requests = append(requests, &kv.Request{Op: s, Slot: first, Pass: r.tx.Pass, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
-			s.outcome = outcome
-			s.leader = leader
-			finished.Done()
-		}})
+	if !backend.Read(at, &r.tx, op) {
+		finished := make(signal, 1)
+		backend.Submit([]*kv.Request{{Op: op, Slot: at, Pass: r.tx.Pass, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
+			op.outcome = outcome
+			op.leader = leader
+			finished.send()
+		}}})
+		<-finished
 	}
-	for batch := range slices.Chunk(requests, mostSubmitted) {
-		r.server.Backend.Submit(batch)
+	switch op.outcome {
+	case kv.Moved:
+		return r.server.redirect(backend.Meta(), at, op.leader)
+	case kv.Unknown:
+		// All that the read can have written is the end of keys whose time is up, so it may be repeated.
+		return failures[kv.Electing]
 	}
-	finished.Wait()
-	for _, s := range surveys {
-		if s.outcome == kv.Closed || s.outcome == kv.Renamed || s.outcome == kv.Undecided {
-			return true, failures[s.outcome]
-		}
-		if s.outcome != kv.Done {
-			return true, wire.Errorf(wire.TryAgain, "ensemble %d is not being served at the moment", s.ensemble)
-		}
-	}
-	return len(requests) > 0, nil
-}
-
-// dbsize counts the keys of the ensembles that this node leads.
-func (l *local) dbsize() *wire.Error {
-	c := l.conn
-	c.settle()
-	leaders := c.server.Backend.Routes().Leaders
-	var surveys []*survey
-	var censuses []table.Census
-	for ensemble, leader := range leaders {
-		if leader.Node == c.server.Backend.Self() {
-			i := len(censuses)
-			censuses = append(censuses, table.Census{})
-			surveys = append(surveys, &survey{ensemble: ensemble, read: func(tx *kv.Txn) { censuses[i] = tx.Census() }})
-		}
-	}
-	if err := c.pay(c.budget.store, priceOf(len(surveys), 0, perSurvey)); err != nil {
-		return err
-	}
-	if _, err := l.survey(len(leaders), surveys...); err != nil {
-		return err
-	}
-	return l.writeCount(censuses...)
+	return failures[op.outcome]
 }
 
 // writeCount is charged for its time, since a census may have any number of keys to look at.
-func (l *local) writeCount(censuses ...table.Census) *wire.Error {
+func (l *local) writeCount(census table.Census) *wire.Error {
 	c := l.conn
 	m := meter{budget: &c.budget}
 	defer m.settle()
-	keys := 0
-	for _, census := range censuses {
-		if !census.Known() {
-			if err := m.nextSlice(c.pay); err != nil {
-				return err
-			}
+	if !census.Known() {
+		if err := m.nextSlice(c.pay); err != nil {
+			return err
 		}
-		keys += census.Count()
 	}
-	c.out.Int(int64(keys))
+	c.out.Int(int64(census.Count()))
 	return nil
 }
 
@@ -196,24 +153,20 @@ func (l *local) writeMatching(cursor uint64, keys [][]byte, o scanOptions) *wire
 	return c.writeScan(cursor, matching)
 }
 
-// ScanPlaces is how many cursors each ensemble has. A cursor is an ensemble's number times
-// ScanPlaces, plus a place in that ensemble's table.
-const ScanPlaces = 1 << table.MaxDepth
-
 // ScanSpan returns the cursors that a SCAN has yet to go through, if it wants the keys of one slot or, with command.NoSlot, of all.
 func ScanSpan(cursor uint64, wanted, ensembles int) (from, end uint64) {
 	if wanted == command.NoSlot || ensembles == 0 {
-		return cursor, uint64(ensembles) * ScanPlaces
+		return cursor, uint64(ensembles) * wire.ScanPlaces
 	}
-	first := uint64(slot.Ensemble(wanted, ensembles)) * ScanPlaces
-	return max(cursor, first), first + ScanPlaces
+	first := uint64(slot.Ensemble(wanted, ensembles)) * wire.ScanPlaces
+	return max(cursor, first), first + wire.ScanPlaces
 }
 
 // advanceCursor moves a cursor to the next place in its ensemble or, if that is zero, to the next ensemble.
 func advanceCursor(cursor uint64, next int) uint64 {
-	start := cursor - cursor%ScanPlaces
+	start := cursor - cursor%wire.ScanPlaces
 	if next == 0 {
-		return start + ScanPlaces
+		return start + wire.ScanPlaces
 	}
 	return start + uint64(next)
 }
@@ -232,44 +185,4 @@ func (c *conn) writeScan(cursor uint64, keys [][]byte) *wire.Error {
 		return errNoBuffer
 	}
 	return nil
-}
-
-func (c *conn) scan(args command.Args) *wire.Error {
-	cursor, o, err := parseScan(args)
-	if err != nil {
-		return err
-	}
-	c.settle()
-	return c.executor.scan(cursor, o, args[2:])
-}
-
-// scan goes through the ensembles that this node leads.
-func (l *local) scan(cursor uint64, o scanOptions, _ command.Args) (err *wire.Error) {
-	c := l.conn
-	if err := c.pay(c.budget.store, o.price()); err != nil {
-		return err
-	}
-	routes := c.server.Backend.Routes()
-	cursor, end := ScanSpan(cursor, o.slot, len(routes.Leaders))
-	var keys [][]byte
-	// A call may return few keys, so it stops at the first ensemble for which it has had to wait.
-	for left, waited := o.count, false; left > 0 && cursor < end && !waited; {
-		ensemble, next := cursor/ScanPlaces, 0
-		if routes.Leaders[ensemble].Node == c.server.Backend.Self() {
-			limit, earlier := left, len(keys)
-			read := func(tx *kv.Txn) {
-				keys = keys[:earlier]
-				next, left = o.names(tx, c).Scan(int(cursor%ScanPlaces), limit, func(e table.Entry) { keys = append(keys, e.Key) })
-			}
-			waited, err = l.survey(len(routes.Leaders), &survey{ensemble: int(ensemble), read: read})
-			if err != nil {
-				return err
-			}
-		}
-		cursor = advanceCursor(cursor, next)
-	}
-	if cursor >= end {
-		cursor = 0
-	}
-	return l.writeMatching(cursor, keys, o)
 }

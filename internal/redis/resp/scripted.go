@@ -376,7 +376,6 @@ func (s *scripted) runUntilAccepted() (room bool, err *wire.Error) {
 		changes := len(a.draft.Changes()) > 0
 		if !changes && s.frozen != nil && a.draft.Valid() {
 			a.unchecked = true
-			a.watches = nil
 			err := c.runKeyless(a, s.writes)
 			c.kind = c.op.kind()
 			return true, err
@@ -409,26 +408,16 @@ func (s *scripted) runUntilAccepted() (room bool, err *wire.Error) {
 	return true, errConflict
 }
 
-// freeze takes the copy for the next run. If a watched key has changed there is none, and the next
-// attempt finds that out for itself.
+// freeze takes the copy for the next run.
 func (s *scripted) freeze() *wire.Error {
 	c := s.conn
 	if err := s.pay(c.budget.store, freezePrice); err != nil {
 		return err
 	}
-	var frozen *kv.Basis
-	err := s.node.readNow(s.slot, func(tx *kv.Txn) {
-		basis := tx.Freeze()
-		frozen = &basis
-		if !command.Intact(s.attempt.watches, tx) {
-			frozen = nil
-		}
-	})
-	if isMoved(err) && steers(c) {
-		return nil // The next attempt is turned away too, and then forwarded.
-	}
-	if err == nil && frozen != nil {
-		s.frozen = frozen
+	var frozen kv.Basis
+	err := s.node.readNow(s.slot, func(tx *kv.Txn) { frozen = tx.Freeze() })
+	if err == nil {
+		s.frozen = &frozen
 		c.budget.store.Adjust(c.budget.account, time.Duration(frozen.Keys.Bytes()/frozenBytesPerNanosecond))
 	}
 	return err
@@ -460,18 +449,11 @@ func (s *scripted) begin() *wire.Error {
 	return err
 }
 
-// checkCaller refuses a request whose write the backend would refuse for want of a caller. On a hot key there is
-// otherwise no time left for those who are still there. A client may close its side and still read, so one that
-// has not waited is run, in case it changes nothing.
+// checkCaller refuses a request whose write the backend would refuse as late. On a hot key there is otherwise no time
+// left for those whose callers still wait.
 func (s *scripted) checkCaller() *wire.Error {
-	const worthAsking = 10 * time.Millisecond
-	c := s.conn
-	switch {
-	case !s.writes:
-	case c.tooLate(c.server.Backend):
+	if s.writes && s.conn.tooLate(s.conn.server.Backend) {
 		return failures[kv.Late]
-	case s.turnstile != nil && c.startBy == 0 && c.waited() > worthAsking && c.sender.HungUp():
-		return failureOf(kv.HungUp, c.tunnelled.Load())
 	}
 	return nil
 }
@@ -487,7 +469,7 @@ func (s *scripted) run() *wire.Error {
 	c := s.conn
 	a := &attempt{unchecked: s.slot == command.NoSlot, terms: c.terms}
 	a.reply.RESP3 = c.resp3
-	a.session = script.Session{Slot: s.slot, MayWrite: c.role >= auth.Write, Permit: s.transaction.confine(c.identity.forScripts()), Pause: s.pause}
+	a.session = script.Session{Slot: s.slot, MayWrite: c.role >= auth.Write, Permit: c.identity.forScripts(), Pause: s.pause}
 	s.attempt = a
 	s.garbage = 0
 	if s.slot == command.NoSlot {
@@ -510,7 +492,6 @@ func (s *scripted) run() *wire.Error {
 	if s.transaction == nil {
 		a.err = s.programs[0].run(&a.session, &c.call, &a.reply)
 	} else {
-		a.watches = s.transaction.Watches
 		a.err = s.runQueued(&a.session, &a.reply)
 	}
 	s.meter.suspend()
@@ -530,7 +511,7 @@ func (s *scripted) run() *wire.Error {
 		price += priceOfWrite(len(a.draft.Changes()), bytes)
 	}
 	if s.transaction != nil {
-		a.cost += s.transaction.cost // The draft's keys, and the watches, are parts of it.
+		a.cost += s.transaction.cost // The draft's keys are parts of it.
 	}
 	// What the last slice allocated is kept while this waits.
 	if !c.budget.cover(&s.loan, max(int(s.loan)+allowance, s.compiledBytes+bytes+a.reply.Len())) {
@@ -598,11 +579,6 @@ func (s *scripted) runQueued(session *script.Session, out *wire.Output) *wire.Er
 		if deniesRun(err) {
 			return err
 		}
-		if err != nil && err.Code == wire.NoWatch {
-			// Like a write that is refused as it is queued, it stops the whole transaction.
-			session.Draft.RollBack(kv.Savepoint{})
-			return err
-		}
 		if err != nil {
 			out.Error(err)
 		}
@@ -616,9 +592,7 @@ func (s *scripted) runQueued(session *script.Session, out *wire.Output) *wire.Er
 
 // submit returns once the attempt has a verdict, and reports whether there is room for more requests.
 func (s *scripted) submit(a *attempt) (room bool) {
-	// senderRecheck is well within the time for which the backend trusts what a sender has said.
-	const senderRecheck = 500 * time.Microsecond
-	c, l := s.conn, s.node
+	l := s.node
 	if s.turnstile != nil && !s.hasTurn && len(a.draft.Changes()) > 0 {
 		l.releaseHeldBack()
 		s.turnstile.awaitGate()
@@ -627,26 +601,11 @@ func (s *scripted) submit(a *attempt) (room bool) {
 	// The attempt may be in line for long, and through these it would keep all the programs alive.
 	a.session = script.Session{}
 	a.draft.Detach()
-	if s.transaction != nil {
-		a.origin = s.transaction
-	} else if steers(c) {
-		call := new(command.Call)
-		call.CopyFrom(&c.call, nil)
-		spell(&c.server.scripts, call)
-		a.origin, a.cost = call, a.cost+call.Bytes()
-	}
-	guarded := s.transaction != nil && s.transaction.guarded
-	request, room := l.lineUp(job{slot: s.slot, body: a, writes: s.writes, cost: a.cost, guarded: guarded})
+	request, room := l.lineUp(job{slot: s.slot, body: a, writes: s.writes, cost: a.cost})
 	request.Waited = max(s.elapsed()-freeWait, 0)
 	// Scripts are submitted one by one, but those of a pipeline can still share packets and a sync.
 	request.More = true
 	l.heldBack++
-	// The scripts of a pipeline arrive together, so they can share a question to their sender.
-	request.Arrived = l.tx.Arrived
-	now := c.server.Backend.Now()
-	if request.Sender != nil && !c.sender.SeenAfter(max(request.Arrived, now.Add(-senderRecheck))) {
-		c.sender.Connected(now)
-	}
 	l.countWrites(l.unsent)
 	l.handOver(l.unsent)
 	l.forgetUnsent()
@@ -665,14 +624,11 @@ type attempt struct {
 	// unchecked is set if the draft has no keys, or only read them from a frozen copy.
 	unchecked bool
 	// ran is false if there was no leader here to read from.
-	ran     bool
-	watches []*command.Watch
-	reply   wire.Output
-	err     *wire.Error
-	cost    int
-	terms   terms
-	// origin is the request, in case it must be forwarded.
-	origin command.Body
+	ran   bool
+	reply wire.Output
+	err   *wire.Error
+	cost  int
+	terms terms
 
 	// outdated is set by a run that found that the draft does not hold.
 	outdated bool
@@ -698,15 +654,9 @@ func (a *attempt) decide(verdict int32) {
 
 // Exec implements command.Body.
 func (a *attempt) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
-	intact := command.Intact(a.watches, tx)
-	holds := intact && (a.unchecked || a.draft.ApplyTo(tx))
+	holds := a.unchecked || a.draft.ApplyTo(tx)
 	if tx != nil && tx.Blocked() {
 		return nil // It is run again, or refused, when the backend has done waiting.
-	}
-	if !intact {
-		a.decide(answered)
-		out.NullArray()
-		return nil
 	}
 	if !holds {
 		// The transaction is empty, so the backend finishes the request here and now.

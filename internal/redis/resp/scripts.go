@@ -39,20 +39,15 @@ func (g *forwarder) spellOut() *wire.Error {
 		_, err := c.load(call.Args[1], false)
 		return err
 	}
-	// The leader may have the reply of a request that names itself. A node's client may have loaded the script there.
-	if !spell(&c.server.scripts, &c.call) && !c.call.Spec.NamesItself() && !c.server.isNode() {
+	// The leader may have the reply of a request that names itself.
+	if !spell(&c.server.scripts, &c.call) && !c.call.Spec.NamesItself() {
 		return errNoScript
 	}
 	return nil
 }
 
-// spellOut prepares a queued script for being forwarded, which may be decided only when the transaction runs.
-func (l *local) spellOut() *wire.Error {
-	if steers(l.conn) {
-		spell(&l.server.scripts, &l.conn.call)
-	}
-	return nil
-}
+// spellOut has nothing to do, since the script runs here.
+func (*local) spellOut() *wire.Error { return nil }
 
 // spell replaces the digest in a call with the script's text, and reports whether it did.
 func spell(cache *script.Cache, outer *command.Call) bool {

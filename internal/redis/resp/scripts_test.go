@@ -52,7 +52,7 @@ func TestScriptCommands(t *testing.T) {
 
 	// A client must be sent to the leader before it is told to load the script.
 	f.node.giveAway(slot.Ensemble(slot.Of("k"), fakeEnsembles))
-	c.script("EVALSHA unknown 1 k => forwarded")
+	c.script("EVALSHA unknown 1 k => MOVED...")
 }
 
 func TestScriptsRespectReadOnlyCredentials(t *testing.T) {
@@ -76,19 +76,12 @@ func TestScriptsKeepTheirPlaceInAPipeline(t *testing.T) {
 
 func TestAFailedScriptInATransactionTakesBackOnlyItsOwnChanges(t *testing.T) {
 	f := start(t, Config{})
-	c, rival := f.dial().introduced(), f.dial().introduced()
+	c := f.dial()
 	c.send("MULTI", "SET k 1")
 	c.do("EVAL", "redis.call('incr', KEYS[1]) redis.call('set', '{k}2', 1) return {err = 'NO'}", "1", "k")
 	c.do("EVAL", increment, "1", "k")
 	c.send("EVALSHA unknown 0", "EXEC", "CAS.GET k {k}2")
 	c.expect("OK", "QUEUED", "QUEUED", "QUEUED", "QUEUED", "[OK NO 2 NOSCRIPT No matching script. Please use EVAL.]", "[[2 1] [nil 0]]")
-
-	c = f.dial().watcher()
-	c.script("WATCH k => OK\nMULTI => OK")
-	rival.script("SET k 5 => OK")
-	c.do("EVAL", increment, "1", "k")
-	c.send("EXEC", "GET k")
-	c.expect("QUEUED", "nil", "5")
 }
 
 func TestAScriptsErrorIsCheckedLikeAnyResult(t *testing.T) {
@@ -144,39 +137,29 @@ func TestASlowScriptMakesProgressOnAHotKey(t *testing.T) {
 	c.script(fmt.Sprint("GET k => ", runs+counts[0]+counts[1]))
 }
 
-func TestAScriptIsNotRunIfItsCallerGoesWhileItWaits(t *testing.T) {
-	for name, c := range map[string]struct {
-		prefix, reply string
-		leave         func(*fixture, *conn)
-	}{
-		"a hang-up":  {"", "ERR the write was not run...", func(_ *fixture, c *conn) { c.sender.HungUp = func() bool { return true } }},
-		"a deadline": {"TUTTI.BY abcdef0123456789 2000 ", "TRYAGAIN the request could not start...", func(f *fixture, _ *conn) { f.node.passed.Store(1000) }},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			f := &fixture{t: t, node: newFakeNode()}
-			f.Server = NewServer(Config{Backend: f.node})
-			defer f.Shutdown(t.Context())
-			f.node.afterRead = func() { t.Errorf("after %s, the script has read a key", name) }
-			turn, rival := f.turnstileOf(slot.Of("a")).turn, f.Ledger.Open(fair.ClientID{}, nil)
-			turn.TryEnter(rival, turnCost)
-			client := f.dialFrom(1)
-			defer client.Close()
-			client.send(c.prefix + "EVAL return(1) 1 a")
-			time.Sleep(costlyPatience / 2)
-			for served := range f.conns {
-				c.leave(f, served)
-			}
-			turn.Leave(rival, turnCost, turnCost)
-			client.expect(c.reply)
-		})
-	}
+func TestAScriptIsNotRunIfItsDeadlinePassesWhileItWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, node: newFakeNode()}
+		f.Server = NewServer(Config{Backend: f.node})
+		defer f.Shutdown(t.Context())
+		f.node.afterRead = func() { t.Error("the script has read a key") }
+		turn, rival := f.turnstileOf(slot.Of("a")).turn, f.Ledger.Open(fair.ClientID{}, nil)
+		turn.TryEnter(rival, turnCost)
+		client := f.dialFrom(1)
+		defer client.Close()
+		client.send("TUTTI.BY abcdef0123456789 2000 EVAL return(1) 1 a")
+		time.Sleep(costlyPatience / 2)
+		f.node.passed.Store(1000)
+		turn.Leave(rival, turnCost, turnCost)
+		client.expect("TRYAGAIN the request could not start...")
+	})
 }
 
 func TestAScriptsReplyBorrowsFromTheBudget(t *testing.T) {
 	c := start(t, Config{BufferBytes: 450 << 10}).dial()
 	const source = "redis.call('incr', KEYS[1]) return ('x'):rep(ARGV[1])"
 	c.do("EVAL", source, "1", "k", "500000")
-	c.expect("NOTAPPLIED...")
+	c.expect("TRYAGAIN...")
 	c.do("EVAL", source, "1", "k", "50000")
 	c.do("GET", "k")
 	c.expect(strings.Repeat("x", 50000), "1")
@@ -234,7 +217,7 @@ func TestOnlyAFewLongScriptsRunAtATime(t *testing.T) {
 	own := c
 	near, far := net.Pipe()
 	f.admit(fromAddress{far, 1})
-	c = f.newClient(near)
+	c = f.greet(f.newClient(near))
 	f.await("another client's long request is served", func() bool { return strings.HasPrefix(long(), "[1 PONG") })
 
 	c = own

@@ -1,10 +1,9 @@
-// Package resp serves clients in the protocol of Redis Cluster.
+// Package resp serves connections in Redis's protocol: a gateway's from Redis clients, and a node's from gateways and Go clients.
 //
 // A connection has one goroutine, which reads a batch of requests, answers on the spot all
 // that need no waiting, submits the rest, and sends the replies in one write. When a submitted
 // request finishes, a short-lived goroutine sends its reply and those that waited behind it.
-// Commands run on this node, or are forwarded by a gateway: the connection leaves that to its executor. A node has
-// a gateway inside it, for its stock clients (steering.go).
+// Commands run on this node, or are forwarded by a gateway: the connection leaves that to its executor.
 // Whatever goes beyond an ordinary request, in memory or time, is charged to its client (budget.go).
 package resp
 
@@ -25,7 +24,6 @@ import (
 	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/tcp"
-	"github.com/brightgate/tutti/internal/protocol/announce"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -64,8 +62,6 @@ type Backend interface {
 type Config struct {
 	Backend Backend
 	Gateway Gateway
-	// Embed returns the gateway inside a node. Without one, stock clients are redirected as smart ones are.
-	Embed func(*Server) Onward
 	// Authenticate checks credentials on a node, and returns nil for wrong ones. Without it, every client is an administrator.
 	Authenticate func(user, password string) *auth.Grant
 	// AwaitUsers, unless nil, comes before Authenticate for a named user, and returns why the node cannot judge one yet.
@@ -77,10 +73,8 @@ type Config struct {
 	FellowTLS *tls.Config
 	// Version is Tutti's own, for INFO.
 	Version string
-	// Flushable allows FLUSHALL on a node.
-	Flushable bool
-	// KeepsWatch counts every connection as having made the declaration in guard.go.
-	KeepsWatch bool
+	// Dev is set on a node that `tutti dev` has started. That serves callers who give no name, and allows FLUSHALL.
+	Dev bool
 	// MaxConnections defaults to 20,000.
 	MaxConnections int
 	// BufferBytes is the memory that all connections share for large requests, transactions
@@ -96,25 +90,21 @@ type Config struct {
 // Server answers clients.
 type Server struct {
 	Config
-	// Sockets tells it of the hang-ups of clients on this machine.
+	// Sockets tells a gateway of the hang-ups of clients on this machine. It is nil on a node.
 	Sockets *tcp.LocalSockets
 
 	insight
-	started       time.Time
-	clockID       string // the backend's incarnation, as clients see it
-	unserved      flags  // commands with any of these are refused
-	resources     *resources
-	lobby         *admit.Lobby
-	scripts       script.Cache
-	turnstiles    turnstiles
-	plenty        plenty
-	announcements announce.Board
-	topology      atomic.Pointer[topology]
-	closing       atomic.Bool
-	closedAt      atomic.Pointer[time.Time] // set before closing
-	running       sync.WaitGroup
-	rejections    atomic.Int32 // under way
-	helm
+	started    time.Time
+	clockID    string // the backend's incarnation, as clients see it
+	resources  *resources
+	lobby      *admit.Lobby
+	scripts    script.Cache
+	turnstiles turnstiles
+	plenty     plenty
+	latestMap  atomic.Pointer[routeMap]
+	closing    atomic.Bool
+	running    sync.WaitGroup
+	rejections atomic.Int32 // under way
 	// life ends when the shutdown begins.
 	life    context.Context
 	endLife context.CancelFunc
@@ -138,21 +128,17 @@ func NewServer(c Config) *Server {
 	c.MaxConnections = cmp.Or(c.MaxConnections, 20_000)
 	c.BufferBytes = cmp.Or(c.BufferBytes, 128<<20)
 	c.Patience = cmp.Or(c.Patience, 15*time.Second)
-	s := &Server{Config: c, Sockets: tcp.OpenLocalSockets(), started: time.Now(), places: newPlaces(c.MaxConnections)}
+	s := &Server{Config: c, started: time.Now(), places: newPlaces(c.MaxConnections)}
 	s.life, s.endLife = context.WithCancel(context.Background())
 	if c.Backend != nil {
 		s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
 	}
 	if c.Gateway != nil {
-		s.unserved = nodesOnly
+		s.Sockets = tcp.OpenLocalSockets()
 	}
 	s.resources = newResources(c)
 	s.lobby = admit.NewLobby(c.Patience)
 	s.turnstiles.ledger = c.Ledger
-	if c.Embed != nil && s.isNode() {
-		s.onward = c.Embed(s)
-		go s.helm.follow(s.life, c.Backend)
-	}
 	return s
 }
 
@@ -279,13 +265,8 @@ func (s *Server) reject(socket net.Conn, reply string) {
 }
 
 // Shutdown stops reading, answers every request that has been read, and closes the
-// connections. One that has sent WATCH is first given watchGrace to end its transaction.
-// If ctx ends first, it closes them at once and returns ctx's error.
+// connections. If ctx ends first, it closes them at once and returns ctx's error.
 func (s *Server) Shutdown(ctx context.Context) error {
-	if s.onward != nil {
-		defer s.onward.Close()
-	}
-	s.closedAt.CompareAndSwap(nil, new(time.Now()))
 	s.closing.Store(true)
 	s.endLife()
 	s.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -62,7 +63,7 @@ func TestRoles(t *testing.T) {
 	f := start(t, Config{Authenticate: granting(func(user, password string) auth.Role { return roles[user+" "+password] })})
 	f.dial().script(`
 		GET a => NOAUTH ...
-		CLUSTER SLOTS => NOAUTH ...
+		TUTTI.MAP => NOAUTH ...
 		TUTTI.BY abcdef0123456789 1 GET a => NOAUTH ...
 		HELLO 3 => NOAUTH ...
 		AUTH w => WRONGPASS ...
@@ -94,30 +95,17 @@ func TestRoles(t *testing.T) {
 
 func TestOutcomes(t *testing.T) {
 	f := start(t, Config{})
-	c, watcher := f.dial().smart(), f.dial().watcher()
-	forStock := strings.NewReplacer("MOVED 15495 10.0.0.2:7379", "OK", "CLUSTERDOWN ...", "OK", "TRYAGAIN", "NOTAPPLIED")
+	c := f.dial()
 	for outcome, want := range map[kv.Outcome]string{
 		kv.Moved: "MOVED 15495 10.0.0.2:7379", kv.Electing: "TRYAGAIN ...", kv.Overloaded: "TRYAGAIN ...",
 		kv.Late: "TRYAGAIN ...", kv.NoQuorum: "CLUSTERDOWN ...", kv.Full: "OOM ...", kv.TooLarge: "ERR ...",
-		kv.HungUp: "ERR ...", kv.Unknown: "TIMEOUT ...",
+		kv.Unknown: "TIMEOUT ...",
 	} {
 		f.node.with(func() { f.node.outcome = outcome })
-		c.script("SET a 1 => " + want + "\nDBSIZE => TRYAGAIN ...")
-		watcher.script("WATCH a => " + forStock.Replace(want) + "\nUNWATCH => OK")
-	}
-}
-
-func TestAStockClientIsNeverInvitedToSendAPipelineAgain(t *testing.T) {
-	f := start(t, Config{})
-	c := f.dial()
-	for _, outcome := range []kv.Outcome{kv.Electing, kv.Overloaded, kv.Late, kv.Closed, kv.Renamed} {
-		f.node.with(func() { f.node.outcome = outcome })
-		c.script("SET b 1 => NOTAPPLIED " + failures[outcome].Text + "\nDBSIZE => NOTAPPLIED ...")
-	}
-	f.node.strand()
-	for range 2 {
-		c.script("SET b 1 => NOTAPPLIED too few...\nSET b 1 => MOVED 3300 10.0.0...")
-		f.dial().script("SET b 1 => NOTAPPLIED too few...")
+		c.script("SET a 1 => " + want)
+		if c.send("TUTTI.COUNT 3"); strings.Trim(c.reply(), "0123456789") == "" {
+			t.Errorf("with outcome %d, the ensemble was counted", outcome)
+		}
 	}
 }
 
@@ -143,24 +131,13 @@ func TestDeadlines(t *testing.T) {
 func TestTopology(t *testing.T) {
 	f := start(t, Config{})
 	c := f.dial()
-	one, two := redisID(self), redisID(other)
-	c.script("CLUSTER SLOTS => [[0 16383 [10.0.0.1 7379 " + one + "]]]")
 	c.send("TUTTI.MAP")
 	etag, _, _ := strings.Cut(c.reply()[1:], " ")
 	c.script("TUTTI.MAP " + etag + " => nil")
 
 	f.node.giveAway(1)
-	c.script(fmt.Sprintf(`
-		CLUSTER SLOTS => [[0 4095 [10.0.0.1 7379 %[1]s]] [4096 8191 [10.0.0.2 7379 %[2]s]] [8192 16383 [10.0.0.1 7379 %[1]s]]]
-		CLUSTER SHARDS => [[slots [0 4095 8192 16383] nodes [[id %[1]s port 7379 ip 10.0.0.1 ...
-		CLUSTER MYID => %[1]s
-		CLUSTER KEYSLOT x{c} => 7365
-		CLUSTER INFO => cluster_state:ok...
-		TUTTI.PEERS 0 => [10.0.0.2:7379 10.0.0.1:7379]
-		GET c => MOVED 7365 10.0.0.2:7379`, one, two))
-	c.send("CLUSTER NODES", "TUTTI.MAP "+etag)
-	c.expect(one + " 10.0.0.1:7379@7380 myself,master - 0 0 1 connected 0-4095 8192-16383\n" +
-		two + " 10.0.0.2:7379@7380 master - 0 0 2 connected 4096-8191\n")
+	c.script("TUTTI.PEERS 0 => [10.0.0.2:7379 10.0.0.1:7379]\nGET c => MOVED 7365 10.0.0.2:7379")
+	c.send("TUTTI.MAP " + etag)
 	mine, theirs := "\x00\x00\x00\x00\x00\x00\x00\x01", "\x00\x00\x00\x01\x00\x00\x00\x02"
 	if got := c.reply(); !strings.HasSuffix(got, " [10.0.0.1:7379 10.0.0.2:7379] "+mine+theirs+mine+mine+"]") {
 		t.Errorf("TUTTI.MAP = %q", got)
@@ -170,8 +147,7 @@ func TestTopology(t *testing.T) {
 func TestTransactions(t *testing.T) {
 	f := start(t, Config{})
 	f.node.giveAway(1)
-	c, rival := f.dial().watcher(), f.dial().introduced()
-	rival.script(`
+	f.dial().script(`
 		EXEC => ERR EXEC without MULTI
 		MULTI => OK
 		SET a x => QUEUED
@@ -186,34 +162,7 @@ func TestTransactions(t *testing.T) {
 		EXEC => CROSSSLOT ...
 		MULTI => OK
 		GET c => QUEUED
-		EXEC => forwarded`)
-
-	for _, interference := range []string{"SET a x => OK", "SET {a}new 1 => OK\nDEL {a}new => 1"} {
-		c.script("WATCH a {a}new => OK")
-		rival.script(interference)
-		c.script("MULTI => OK\nSET a lost => QUEUED\nEXEC => nil\nGET a => x")
-	}
-
-	// This WATCH has to wait for the write before it.
-	c.send("WATCH a", "MULTI", "SET a 1", "EXEC", "WATCH a", "MULTI", "INCR a", "EXEC")
-	c.expect("OK", "OK", "QUEUED", "[OK]", "OK", "OK", "QUEUED", "[2]")
-}
-
-func TestAWatchedTransactionIsNeverInvitedElsewhere(t *testing.T) {
-	f := start(t, Config{})
-	c := f.dial().watcher()
-	for outcome, want := range map[kv.Outcome]string{
-		kv.Moved: "nil", kv.Electing: "nil", kv.Overloaded: "nil", kv.Late: "nil", kv.NoQuorum: "nil",
-		kv.Closed: "nil", kv.Full: "OOM ...", kv.Unknown: "TIMEOUT ...",
-	} {
-		c.script("WATCH a => OK")
-		f.node.with(func() { f.node.outcome = outcome })
-		c.script("MULTI => OK\nSET a ann => QUEUED\nEXEC => " + want)
-		f.node.with(func() { f.node.outcome = kv.Done })
-	}
-	c.script("WATCH c => OK")
-	f.node.giveAway(1)
-	c.script("MULTI => OK\nSET c ann => QUEUED\nEXEC => nil\nWATCH c => OK\nMULTI => OK\nSET c ann => QUEUED\nEXEC => forwarded")
+		EXEC => MOVED 7365 10.0.0.2:7379`)
 }
 
 func TestScan(t *testing.T) {
@@ -226,12 +175,20 @@ func TestScan(t *testing.T) {
 			want = append(want, fmt.Sprint("seat:", i))
 		}
 	}
-	c.send("DBSIZE")
-	c.expect(append(slices.Repeat([]string{"OK"}, 500), "500")...)
+	c.expect(slices.Repeat([]string{"OK"}, 500)...)
+	keys := 0
+	for ensemble := range fakeEnsembles {
+		c.send(fmt.Sprint("TUTTI.COUNT ", ensemble))
+		n, _ := strconv.Atoi(c.reply())
+		keys += n
+	}
+	if keys != 500 {
+		t.Errorf("counted %d keys", keys)
+	}
 
 	var got []string
-	for cursor, calls := "0", 0; cursor != "0" || calls == 0; calls++ {
-		c.send("SCAN " + cursor + " MATCH s?a[r-u]:*7 COUNT 30")
+	for cursor := "0"; cursor != fmt.Sprint(fakeEnsembles*wire.ScanPlaces); {
+		c.send("TUTTI.SCAN " + cursor + " MATCH s?a[r-u]:*7 COUNT 30")
 		words := strings.Fields(strings.NewReplacer("[", "", "]", "").Replace(c.reply()))
 		cursor, got = words[0], append(got, words[1:]...)
 	}
@@ -242,7 +199,7 @@ func TestScan(t *testing.T) {
 	for ensemble := range fakeEnsembles {
 		f.node.giveAway(ensemble)
 	}
-	c.script("DBSIZE => 0\nSCAN 0 => [0 []]\nSCAN 18446744073709551615 => [0 []]\nSCAN x => ERR invalid cursor")
+	c.script("TUTTI.COUNT 0 => MOVED...\nTUTTI.SCAN 0 => MOVED...\nTUTTI.SCAN 18446744073709551615 => ERR there is no such ensemble\nTUTTI.SCAN x => ERR invalid cursor")
 }
 
 func TestPatterns(t *testing.T) {
@@ -285,8 +242,6 @@ func TestWhichRequestsMayPassWritesUnderWay(t *testing.T) {
 	}
 	c.script("SET a 1 => OK\nGET a => 1")
 	expect("a read", true)
-	c.script("SET a 2 NX => nil")
-	expect("a write that may be a resend", false)
 	c.script(fmt.Sprintf("TUTTI.CLOCK => [abcdef0123456789 %d]\nTUTTI.BY abcdef0123456789 %[1]d SET a 2 NX => nil", fakeNow))
 	expect("a write with a deadline", true)
 
@@ -325,7 +280,7 @@ func TestOneFlushForABatch(t *testing.T) {
 		}
 	})
 	stats := f.Stats()
-	for kind, want := range [Kinds]uint64{Read: 1, Write: 3, Refusal: 1, Other: 1} {
+	for kind, want := range [Kinds]uint64{Read: 1, Write: 3, Refusal: 1, Other: 2} {
 		if got := stats.Commands[kind].Count(); got != want {
 			t.Errorf("counted %d of kind %v, want %d", got, Kind(kind), want)
 		}
@@ -343,22 +298,10 @@ func TestShutdownAnswersWhatIsInFlight(t *testing.T) {
 	c.send("SET a 1", "PING")
 	f.await("the write has been submitted", func() bool { return f.node.pending() == 1 })
 	go f.Shutdown(context.Background())
-	idle.expect("closed")
+	idle.expect("GOODBYE...", "closed")
 	c.send("SET b unread")
 	f.node.stall(false)
-	c.expect("OK", "PONG", "closed")
-}
-
-func TestShutdownSaysGoodbyeToTheGoClient(t *testing.T) {
-	f := start(t, Config{})
-	c := f.dial()
-	f.node.stall(true)
-	c.send("TUTTI.CLOCK", "SET a 1")
-	f.await("the write has been submitted", func() bool { return f.node.pending() == 1 })
-	go f.Shutdown(context.Background())
-	f.await("the shutdown has begun", f.closing.Load)
-	f.node.stall(false)
-	c.expect("[abcdef0123456789 1000]", "OK", "GOODBYE...", "closed")
+	c.expect("OK", "PONG", "GOODBYE...", "closed")
 }
 
 // discard is a socket whose client is infinitely quick.
@@ -376,6 +319,7 @@ func batchRunner(t testing.TB, rounds int) func() {
 		encode("SET", "{row}:1", "hold:bob", "NX", "GET", "PX", "1000"),
 		encode("TUTTI.BY", "abcdef0123456789", "5000", "CAS.SET", "{row}:1", "0", "hold:bob", "PX", "1000")), rounds)
 	served := newConn(f.Server, discard{c.Conn}, 0)
+	served.greeted = true
 	return func() {
 		served.input = append(served.input, batch...)
 		served.runBatch()
@@ -402,14 +346,14 @@ func FuzzServer(f *testing.F) {
 	for _, name := range handlerNames {
 		f.Add([]byte(name + "\n" + name + " 1\n" + name + " 1 2\n" + name + " 1 2 3\n"))
 	}
-	f.Add([]byte("WATCH a\nMULTI\nSET a 1 EX 5\nPING\nEXEC\nSCAN 0 MATCH [a-z]* COUNT 5\nHELLO 3\nCLUSTER SHARDS\nINFO\nCOMMAND\n"))
+	f.Add([]byte("MULTI\nSET a 1 EX 5\nPING\nEXEC\nTUTTI.SCAN 0 MATCH [a-z]* COUNT 5\nHELLO 3\nTUTTI.MAP\nINFO\nCOMMAND\n"))
 	f.Add(append(encode("TUTTI.CLOCK"), encode("TUTTI.BY", "abcdef0123456789", "5000", "MSETEX", "1", "a", "b", "NX")...))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		s := NewServer(Config{Backend: newFakeNode()})
 		ours, theirs := net.Pipe()
 		go io.Copy(io.Discard, theirs)
 		go func() {
-			theirs.Write(input)
+			theirs.Write(append([]byte(greeting+"\n"), input...))
 			theirs.Close()
 		}()
 		newConn(s, ours, 1).serve()

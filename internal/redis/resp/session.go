@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"net"
-	"strings"
 
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -40,8 +39,7 @@ func (c *conn) hello(args command.Args) *wire.Error {
 	if c.role == auth.None {
 		return wire.Errorf(wire.NoAuth, "Authentication required: send AUTH first, or HELLO <version> AUTH <user> <password>.")
 	}
-	// A library that opens in silence speaks only RESP2, so a first HELLO 2 may be its caller's.
-	c.noteHandshake(c.opening.noteHello() && resp3)
+	c.introduced = true
 	c.resp3, c.out.RESP3 = resp3, resp3
 	proto := 2
 	if resp3 {
@@ -56,7 +54,7 @@ func (c *conn) helloOptions(options command.Args) (err *wire.Error) {
 	for err == nil && len(options) > 0 {
 		switch {
 		case wire.Is(options[0], "auth") && len(options) >= 3:
-			err, options = logInAs(c, string(options[1]), string(options[2])), options[3:]
+			err, options = c.login(string(options[1]), string(options[2])), options[3:]
 		case wire.Is(options[0], "setname") && len(options) >= 2:
 			err, options = c.setName(options[1]), options[2:]
 		default:
@@ -73,23 +71,13 @@ func (c *conn) auth(args command.Args) *wire.Error {
 	case len(args) == 2 && !c.server.checksPasswords():
 		err = errNoPasswords
 	case len(args) == 2:
-		err = logInAs(c, auth.DefaultUser, string(args[1]))
+		err = c.login(auth.DefaultUser, string(args[1]))
 	case len(args) == 3:
-		err = logInAs(c, string(args[1]), string(args[2]))
+		err = c.login(string(args[1]), string(args[2]))
 	default:
 		err = command.ErrSyntax
 	}
 	return confirm(c.out, err) // The login may have started a new output.
-}
-
-// logInAs logs in with a user's name that may end in watcherSuffix.
-func logInAs(c *conn, name, password string) *wire.Error {
-	user, declares := strings.CutSuffix(name, watcherSuffix)
-	err := c.login(user, password)
-	if err == nil && c.opening.noteLogin() && declares {
-		c.guard.suffixed, c.guard.declared = true, c.guard.declared || c.server.checksPasswords()
-	}
-	return err
 }
 
 func (s *session) setName(name []byte) *wire.Error {
@@ -115,7 +103,7 @@ func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args comm
 	case sub == "info" && n == 0:
 		out.Text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", id, socket.RemoteAddr(), socket.LocalAddr(), s.name))
 	case sub == "setinfo" && n == 2:
-		s.noteHandshake(s.opening.noteIntroduction())
+		s.introduced = true
 		out.OK()
 	case sub == "no-evict" && n == 1, sub == "no-touch" && n == 1, sub == "capa" && n > 0:
 		out.OK()
@@ -157,7 +145,7 @@ func (c *conn) reset(command.Args) *wire.Error {
 	c.endTransaction()
 	c.executor.logout()
 	c.identity.forget()
-	c.session = session{opening: c.opening, guard: c.guard}
+	c.session = session{lasting: c.lasting}
 	c.setRole(c.server.firstRole())
 	c.out.RESP3 = false
 	c.out.Status("RESET")

@@ -13,9 +13,6 @@ const spanCopies, spanBytes = 3, 1 << 10
 // span forwards the call in hand, whose keys are in several slots.
 func (g *forwarder) span() *wire.Error {
 	c := g.conn
-	if c.call.Spec.Writes && c.heldToWatch() {
-		return errBareWrite
-	}
 	var call command.Call
 	call.CopyFrom(&c.call, nil)
 	request, _, err := basket.ParseAny(call.Args)

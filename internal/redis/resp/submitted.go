@@ -30,15 +30,7 @@ type submitted struct {
 	others int
 	// underWay is zero unless it is a write, and has not finished.
 	underWay fair.Writes
-	// succeeded, unless nil, is set when the request turns out Done.
-	succeeded *bool
-	// guarded is set for the EXEC of a guarded transaction.
-	guarded  bool
 	audience audience
-	// overtaken is set if it has bounced, but a later request of its slot has run.
-	overtaken bool
-	// holding is nil unless it has been listed among the held writes.
-	holding *heldWrite
 
 	outcome kv.Outcome
 	leader  quorum.NodeID
@@ -73,11 +65,6 @@ func (s *submitted) init() {
 		if a, isScripted := s.op.body.(*attempt); isScripted {
 			a.decide(answered)
 		}
-		s.holding.end()
-		s.holding = nil
-		if g := s.op.course.steering; g != nil && g.end(s, outcome) {
-			return
-		}
 		s.underWay.End()
 		s.underWay = fair.Writes{}
 		s.op.body = nil // A script's draft has values that may since have been replaced.
@@ -98,17 +85,10 @@ func (s *submitted) fill(c *conn, j job) {
 	s.Slot = j.slot
 	s.Waited = max(c.waited()-freeWait, 0)
 	s.StartBy, s.Incarnation = c.startBy, c.incarnation
-	if j.writes && s.StartBy == 0 {
-		s.Sender = &c.sender
-	} else if j.writes && c.terms.announcement != nil {
-		s.Sender = &announcer
-	}
 	s.op.body, s.op.writes = j.body, j.writes
 	s.op.budget, s.op.loan = &c.budget, &s.replyLoan
 	s.op.terms = c.terms
 	s.reply.RESP3 = c.resp3
-	s.succeeded = j.succeeded
-	s.guarded = j.guarded
 	s.audience = c.audienceFor(&c.call)
 	s.cost = j.cost + submittedBytes
 }
@@ -123,25 +103,13 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	case kv.Unknown:
 		kind, err = Write, failures[s.outcome]
 	default:
-		kind, err = Other, failureOf(s.outcome, s.conn.tunnelled.Load())
-	}
-	if s.forwarded != nil && s.conn.server.isNode() {
-		kind = Other // The leader counts it as what it is.
-	}
-	if s.guarded && err.Verdict() == wire.Passing {
-		// As when a watched key has changed, the client must start again from WATCH.
-		s.reply.Rewind(wire.Mark{})
-		s.reply.NullArray()
-		err = nil
+		kind, err = Other, failures[s.outcome]
 	}
 	if err == nil {
 		out.Append(&s.reply)
 	} else {
 		s.conn.counters.errors[err.Code].Add(1)
 		out.Error(s.audience.word(err))
-	}
-	if s.succeeded != nil {
-		*s.succeeded = err == nil
 	}
 	out.Append(&s.following)
 	if err != nil || s.reply.Len() > 0 { // A script that runs again has no reply yet.
@@ -163,12 +131,11 @@ func (s *submitted) recycle() {
 	s.reply.Reset(keepBytes)
 	s.following.Reset(keepBytes)
 	s.op = operation{out: &s.reply}
-	s.Sender = nil
 	s.Trace, s.call.Spec = nil, nil
 	s.Waited = 0
 	s.More = false
 	s.replyLoan, s.others = 0, 0
-	s.conn, s.next, s.succeeded, s.cost, s.done, s.guarded = nil, nil, nil, 0, false, false
+	s.conn, s.next, s.cost, s.done = nil, nil, 0, false
 	if s.forwarded != nil {
 		s.forwarded.recycle()
 		return

@@ -93,32 +93,16 @@ func (b *submitter) ready(requests []*submitted) []*submitted {
 	b.countWrites(requests)
 	if c.server.turnstiles.closedGates.Load() > 0 {
 		b.releaseHeldBack()
-		holdSubmitted(requests)
 		requests = slices.DeleteFunc(requests, b.refusedAtGate)
 	}
 	b.heldBack = 0
-	backend := c.server.Backend
-	arrived, needsSender := backend.Now(), false
-	for _, req := range requests {
-		req.Arrived = arrived
-		needsSender = needsSender || req.Sender != nil
-	}
-	if needsSender {
-		// The sender remembers the answer, which usually spares the backend from asking under its lock.
-		c.sender.Connected(backend.Now())
-	}
 	return requests
 }
 
-// refusedAtGate makes a write wait while a script has closed its ensemble's gate. But a write with a
-// deadline shares its connection with other callers' writes to other ensembles, and its sender knows to
-// try again. So that one is soon refused, and then the result is true.
+// refusedAtGate makes a write wait while a script has closed its ensemble's gate. But it shares its connection with other
+// callers' writes to other ensembles, and its sender knows to try again. So it is soon refused, and then the result is true.
 func (b *submitter) refusedAtGate(req *submitted) bool {
-	turnstile := b.conn.server.turnstileOf(req.Slot)
-	if req.Sender != nil && req.StartBy == 0 {
-		turnstile.awaitGate()
-	}
-	if req.StartBy == 0 || turnstile.gateOpensSoon() {
+	if !req.op.writes || b.conn.server.turnstileOf(req.Slot).gateOpensSoon() {
 		return false
 	}
 	req.Finish(kv.Overloaded, 0)

@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"fmt"
+	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
@@ -77,11 +79,26 @@ func TestAFloodsPipelinesAreSlowedBesideASaleAndStayInOrder(t *testing.T) {
 	}
 }
 
+// slowGateway is slowCommits for a gateway.
+type slowGateway struct {
+	fakeGateway
+	started atomic.Int64
+}
+
+func (g *slowGateway) Open(net.Conn, *Sender, *fair.Account) Upstream { return g }
+
+func (g *slowGateway) Forward(requests []*Forwarded) {
+	for _, f := range requests {
+		g.started.Add(1)
+		time.AfterFunc(20*time.Millisecond, func() { f.Reply([]byte("+OK\r\n")) })
+	}
+}
+
 func TestACrowdOfPipelinesStartsOnlyWhatCanCommitInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const connections, depth = 10, 450
-		node := &slowCommits{fakeNode: newFakeNode()}
-		f := &fixture{t: t, Server: NewServer(Config{Backend: node})}
+		node := new(slowGateway)
+		f := &fixture{t: t, Server: NewServer(Config{Gateway: node})}
 		defer f.Shutdown(t.Context())
 		var callers sync.WaitGroup
 		defer callers.Wait()
@@ -90,9 +107,7 @@ func TestACrowdOfPipelinesStartsOnlyWhatCanCommitInTime(t *testing.T) {
 			go c.send(slices.Repeat([]string{fmt.Sprint("INCR ", key)}, depth)...)
 			callers.Go(func() {
 				defer c.Close()
-				for i := range depth {
-					c.expect(fmt.Sprint(i + 1))
-				}
+				c.expect(slices.Repeat([]string{"OK"}, depth)...)
 			})
 		}
 		time.Sleep(10 * time.Millisecond)
@@ -105,7 +120,7 @@ func TestACrowdOfPipelinesStartsOnlyWhatCanCommitInTime(t *testing.T) {
 func TestASharedConnectionDoesNotWaitForItsEarlierWrites(t *testing.T) {
 	const writes = 2500
 	f := start(t, Config{})
-	c := f.dial().smart()
+	c := f.dial()
 	c.script("TUTTI.GROUP 1 => OK")
 	f.node.stall(true)
 	go c.send(slices.Repeat([]string{"SET a 1"}, writes)...)

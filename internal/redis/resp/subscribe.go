@@ -37,15 +37,12 @@ const (
 )
 
 var (
-	errGatewaysOnly = wire.Errorf(wire.Err, "a node has only some of the keys: subscribe through `tutti gateway`, or use the Go client's Watch")
 	errChannel      = wire.Errorf(wire.Err, "the only channels are %sPREFIX, which tell of changes to the keys that start with PREFIX", channelPrefix)
 	errManyChannels = wire.Errorf(wire.Err, "a connection may have at most %d subscriptions; watch a shorter prefix", maxChannels)
 )
 
 // subscriptions has, for each of a connection's channels, a function that ends it.
 type subscriptions map[string]func()
-
-func (*local) subscribe(command.Args) *wire.Error { return errGatewaysOnly }
 
 // subscribe serves SUBSCRIBE channel [channel ...]. Subscribing again starts afresh, with snapshots.
 func (g *forwarder) subscribe(args command.Args) *wire.Error {

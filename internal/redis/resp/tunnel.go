@@ -34,7 +34,6 @@ var (
 	errTunnelPipelined = wire.Errorf(wire.Err, "send nothing after TUTTI.TUNNEL until it is answered")
 	errTunnelStranger  = wire.Errorf(wire.Err, "a tunnel can lead only to another member, at the address that TUTTI.MAP gives")
 	errTunnelsFull     = wire.Errorf(wire.TryAgain, "this node has no room for another tunnel")
-	errTunnelledWrite  = wire.Errorf(wire.Err, "a write that comes through a tunnel needs a deadline: send it under TUTTI.BY")
 )
 
 // tunnel joins a client's socket to another node's.
@@ -85,9 +84,6 @@ func (l *local) markTunnelled(command.Args) *wire.Error {
 	// The address is that of the node in the middle. If it counted, one client could pass for as many as there are nodes.
 	c.chargedAs.Address = netip.Addr{}
 	c.budget.move(c.chargedAs)
-	// The node in the middle may hold a hang-up back, so a write without a deadline could apply after
-	// its client has given up and read. Such writes are refused, as if the client had gone already.
-	c.sender.Leave()
 	return confirm(c.out, nil)
 }
 

@@ -19,7 +19,7 @@ func startPair(t *testing.T, c Config) (middle, far *fixture) {
 	middle.node.with(func() {
 		routes := *middle.node.routes
 		routes.State, _ = new(meta.State).Merge(meta.Delta{Records: []meta.Record{
-			&meta.Cluster{Ensembles: fakeEnsembles},
+			&meta.Cluster{ID: 1, Ensembles: fakeEnsembles},
 			&meta.Node{ID: self, ClientAddr: middle.address},
 			&meta.Node{ID: other, ClientAddr: far.address},
 			&meta.Node{ID: 3, ClientAddr: "127.0.0.1:1", State: meta.Removed},
@@ -35,7 +35,7 @@ func (c *testClient) ask(request, reply string) {
 	c.expect(reply)
 }
 
-func TestATunnelGivesNoRightsAndTakesOnlyWritesWithDeadlines(t *testing.T) {
+func TestATunnelGivesNoRights(t *testing.T) {
 	roles := map[string]auth.Role{"r": auth.Read, "w": auth.Write}
 	middle, far := startPair(t, Config{Authenticate: granting(func(_, password string) auth.Role { return roles[password] })})
 	c := middle.dial()
@@ -48,13 +48,14 @@ func TestATunnelGivesNoRightsAndTakesOnlyWritesWithDeadlines(t *testing.T) {
 	c.expect("ERR send nothing...", "PONG")
 
 	c.ask("TUTTI.TUNNEL "+far.address, "OK")
+	c.ask("GET a", "NOTGATEWAY...")
+	c.greet()
 	c.ask("GET a", "NOAUTH...")
 	c.ask("AUTH r", "OK")
 	c.ask("SET a 1", "NOPERM...")
 	c.ask("RESET", "RESET")
 	c.ask("AUTH w", "OK")
 	c.ask("TUTTI.TUNNEL 10.0.0.2:7379", "ERR this connection comes through a tunnel...")
-	c.ask("SET a 1", "ERR a write that comes through a tunnel needs a deadline...")
 	c.ask("TUTTI.BY abcdef0123456789 2000 SET a 2", "OK")
 	direct := far.dial()
 	direct.ask("AUTH r", "OK")
@@ -83,10 +84,8 @@ func TestTheFarNodeSaysGoodbyeWhicheverStops(t *testing.T) {
 	for _, way := range []struct{ middleStops, farKnowsClient bool }{{true, false}, {true, true}, {false, true}} {
 		middle, far := startPair(t, Config{})
 		c := middle.dial()
-		c.send("TUTTI.CLOCK")
-		c.reply()
 		c.ask("TUTTI.TUNNEL "+far.address, "OK")
-		c.send(map[bool]string{true: "TUTTI.CLOCK", false: "PING"}[way.farKnowsClient])
+		c.send(map[bool]string{true: greeting, false: "PING"}[way.farKnowsClient])
 		c.reply()
 		if way.middleStops {
 			go middle.Shutdown(t.Context())
@@ -112,7 +111,9 @@ func (c fromAddress) RemoteAddr() net.Addr {
 	return &net.TCPAddr{IP: net.IPv4(10, 0, 0, c.host), Port: 1}
 }
 
-func (f *fixture) dialFrom(host byte) *testClient {
+func (f *fixture) dialFrom(host byte) *testClient { return f.greet(f.connectFrom(host)) }
+
+func (f *fixture) connectFrom(host byte) *testClient {
 	near, far := net.Pipe()
 	f.admit(fromAddress{far, host})
 	return f.newClient(near)
@@ -174,7 +175,7 @@ func TestOneClientCannotKeepEveryPlaceThroughTunnels(t *testing.T) {
 				}
 				greedy.script("AUTH p => OK")
 			}
-			polite := f.dialFrom(99)
+			polite := f.connectFrom(99)
 			go polite.Write(encode("AUTH", "q"))
 			polite.expect("OK")
 		})
@@ -197,7 +198,7 @@ func (f *fixture) fill(each int, tunnelled bool, hosts ...byte) (opened []*testC
 // newcomerGets checks the first reply that a new connection is sent.
 func (f *fixture) newcomerGets(host byte, reply string) {
 	f.t.Helper()
-	c := f.dialFrom(host)
+	c := f.connectFrom(host)
 	go c.Write(encode("PING"))
 	c.expect(reply)
 }

@@ -29,8 +29,10 @@ const (
 	// TooBig is for gateways: the reply would exceed their limit. Its text is the reply's size.
 	TooBig
 	NoScript
-	// NoWatch is for a client that could lose a watch.
+	// NoWatch refuses WATCH.
 	NoWatch
+	// NotGateway is a node's answer to a Redis client.
+	NotGateway
 	// Custom is for an error that a script has worded. Its text includes its first word.
 	Custom
 	// Codes is the number of codes.
@@ -39,13 +41,13 @@ const (
 
 var codeNames = [Codes]string{
 	"ERR", "MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "CROSSSLOT", "NOAUTH", "NOPERM",
-	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG", "NOSCRIPT", "NOWATCH", "CUSTOM",
+	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG", "NOSCRIPT", "NOWATCH", "NOTGATEWAY", "CUSTOM",
 }
 
 // NotApplied is the word in which TryAgain and ClusterDown are put to a stock client.
 const NotApplied = "NOTAPPLIED"
 
-// Loud goes before NotApplied and NoWatch for a client that may be phpredis's cluster client, which throws only on an
+// Loud goes before NotApplied for a client that may be phpredis's cluster client, which throws only on an
 // error that begins with CLUSTERDOWN. The libraries that send a pipeline again after CLUSTERDOWN compare the whole word.
 const Loud = "CLUSTERDOWN_"
 

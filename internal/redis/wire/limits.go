@@ -11,9 +11,9 @@ var MemberLimits = Limits{Args: 1 << 15, Bytes: table.MaxWriteBytes + 1<<20}
 // send no larger one, since other callers' commands share the connection.
 var WrappedLimits = Limits{Args: MemberLimits.Args - 16, Bytes: MemberLimits.Bytes - 1<<10}
 
-// MaxTransaction bounds the cost of what one connection has watched and queued. An argument costs over 128 bytes more than its length.
+// MaxTransaction bounds the cost of what one connection has queued. An argument costs over 128 bytes more than its length.
 const MaxTransaction = 16 << 20
 
-// OnwardLimits take the place of MemberLimits on a connection that has opened as a node's does. A node forwards a whole transaction
-// as one request, and these have room for any. A gateway cannot rely on them, since it also sends to nodes of release 0.3.0.
-var OnwardLimits = Limits{Args: MaxTransaction / 128, Bytes: MaxTransaction + 1<<10}
+// ScanPlaces is how many cursors each ensemble has. A cursor is an ensemble's number times
+// ScanPlaces, plus a place in that ensemble's table, which is the same on every peer.
+const ScanPlaces = 1 << table.MaxDepth

@@ -10,13 +10,20 @@ import (
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// This file is how a client shows which cluster and which node it means. What it has shown is its kv.Pass, which
-// goes with each of its requests. The Go client knows the errors that begin with "wrong cluster" and "renamed".
+// This file is a node's door. Keys are served only behind TUTTI.HELLO, by which a gateway or a Go client shows which protocol it
+// speaks, and which cluster and node it means. What it has shown is its kv.Pass, which goes with each of its requests. The Go
+// client knows the errors that begin with "wrong cluster", "wrong release", "no name" and "renamed".
 
 // afterLoss ends the refusals of a slot that may have lost the saved reply of a request whose writes stand elsewhere.
 const afterLoss = "; a write that was sent before may have applied then; see tutti status"
 
 var (
+	// errNotGateway has a first word of its own, since phpredis would take an ERR for an absent key.
+	errNotGateway = wire.Errorf(wire.NotGateway, "this is a node of a Tutti cluster, and Redis clients connect to a gateway: "+
+		"run `tutti gateway --addr NAME@HOST:PORT` with the address that `tutti status` shows, and give the client that gateway's")
+	// errOldCaller has the one code whose text an older gateway passes on to its callers, without calling itself ready.
+	errOldCaller = wire.Errorf(wire.ClusterDown, "wrong release: this node speaks to no gateway or Go client from before 0.5.0, so upgrade this one")
+
 	errClosed = wire.Errorf(wire.ClusterDown, "closed to clients, because these keys have been restored from a backup or have lost data"+afterLoss)
 	// errRenamed does not give the new name. Whoever hands that over must first see to what the client remembers.
 	errRenamed = wire.Errorf(wire.ClusterDown, "renamed: this slot's data was given up, which has changed the cluster's name, "+
@@ -25,48 +32,64 @@ var (
 	errLoading    = wire.Errorf(wire.ClusterDown, "the backup has not been loaded in full")
 )
 
-// identify serves TUTTI.CLUSTER [address [name]], and replies with the id, name and generation to which the connection is now held.
-// The address is the one that the client has dialled. With a name it comes before the login, so that no other cluster
-// judges the password. A refusal ends the connection, so nothing that was sent behind it runs.
-// A client that gives no address compares whole replies, so that one never changes in a cluster's life.
-func (l *local) identify(args command.Args) *wire.Error {
+// isOwnCommand reports whether a name is of the kind that only Tutti's own processes send.
+func isOwnCommand(name []byte) bool {
+	const prefix = "tutti."
+	return len(name) > len(prefix) && wire.Is(name[:len(prefix)], prefix)
+}
+
+// greet serves TUTTI.HELLO oldest newest address [name], and replies with the protocol and the name to which the connection is now
+// held. The numbers are the range of protocols that the caller speaks, and the address is the one that it has dialled. It comes
+// before the login, so that no other cluster judges the password. A refusal ends the connection, so nothing behind it runs.
+func (l *local) greet(args command.Args) *wire.Error {
 	c := l.conn
 	state := c.server.Backend.Meta()
-	name, err := l.checkName(state, args)
-	if err == nil && len(args) > 1 {
-		err = checkNode(state, c.server.Backend.Self(), string(args[1]))
+	var name meta.Name
+	protocol, err := chooseProtocol(args[1], args[2])
+	if err == nil {
+		name, err = checkName(state, args[4:], c.server.Dev)
+	}
+	if err == nil {
+		err = checkNode(state, c.server.Backend.Self(), string(args[3]))
 	}
 	if err != nil {
 		c.quitting = true
 		return err
 	}
 	l.holdTo(state, name)
-	l.closePassage()
-	id := name.Cluster.String()
-	called, generation := name.String(), max(name.Generation, state.Cluster.Generation)
-	if len(args) == 1 {
-		called, generation = id[:8], state.Cluster.Generation
-	}
-	c.out.Array(3)
-	c.out.Text(id)
-	c.out.Text(called)
-	c.out.Int(int64(generation))
+	c.greeted = true
+	writeArray(c.out, protocol, name.String())
 	return nil
 }
 
-// checkName returns the name that the client has given, or else the present one.
-func (l *local) checkName(state *meta.State, args command.Args) (meta.Name, *wire.Error) {
+// chooseProtocol returns the newest that both ends speak.
+func chooseProtocol(from, to []byte) (int, *wire.Error) {
+	oldest, isOldest := wire.ParseInt(from)
+	newest, isNewest := wire.ParseInt(to)
+	if !isOldest || !isNewest {
+		return 0, command.ErrInteger
+	}
+	chosen := min(newest, wire.NewestProtocol)
+	if chosen < max(oldest, wire.OldestProtocol) {
+		return 0, wire.Errorf(wire.ClusterDown, "wrong release: this node speaks protocols %d to %d, and its caller %d to %d, so upgrade the older one",
+			wire.OldestProtocol, wire.NewestProtocol, oldest, newest)
+	}
+	return int(chosen), nil
+}
+
+// checkName returns the name that the caller has given. Only a node of `tutti dev` takes none for its own.
+func checkName(state *meta.State, given command.Args, dev bool) (meta.Name, *wire.Error) {
 	switch {
-	case len(args) > 3:
-		return meta.Name{}, command.ErrArity(args[0])
-	case len(args) < 3 && l.conn.role == auth.None:
-		return meta.Name{}, errNoAuth
+	case len(given) > 1:
+		return meta.Name{}, command.ErrSyntax
 	case state.Cluster == nil:
 		return meta.Name{}, errNoRoutes
-	case len(args) < 3:
+	case len(given) == 0 && dev:
 		return state.Name(), nil
+	case len(given) == 0:
+		return meta.Name{}, wire.Errorf(wire.ClusterDown, "no name: %v", address.NameNeeded("HOST:PORT"))
 	}
-	name, err := meta.ParseName(string(args[2]))
+	name, err := meta.ParseName(string(given[0]))
 	if err != nil {
 		return name, wire.Errorf(wire.Err, "%v", err)
 	}
@@ -94,20 +117,16 @@ func (l *local) holdTo(state *meta.State, name meta.Name) {
 }
 
 // replay serves TUTTI.REPLAY, after which the connection is served by closed ensembles too, until it logs in again.
-// It is held to a name, so that it cannot stray into a later loss.
+// It stays held to its name, so it cannot stray into a later loss.
 func (l *local) replay(command.Args) *wire.Error {
 	state := l.conn.server.Backend.Meta()
 	switch {
 	case l.conn.role < auth.Admin:
 		return errReplayRole
-	case state.Cluster == nil:
-		return errNoRoutes
 	case state.Cluster.Restoring != 0:
 		return errLoading
 	}
-	l.holdTo(state, state.Name())
 	l.tx.Pass.Early = true
-	l.closePassage()
 	return confirm(l.conn.out, nil)
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // Span is a command on keys of several slots that a proxy passes on for one of its callers. It is what
@@ -228,7 +229,7 @@ func (d *conductor) ended(s *stepCall) {
 func (d *conductor) conclude(call *Call, result *basket.Result, fate basket.Fate) error {
 	switch {
 	case fate == basket.Unknown && result.Error != "":
-		return failure(ErrUnknown, ServerError("ERR "+result.Error))
+		return failure(ErrUnknown, ServerError(wire.Refusal(result.Error).String()))
 	case fate == basket.Unknown && d.client.closed():
 		return errAbandoned
 	case fate == basket.NotApplied && d.client.closed():
@@ -242,7 +243,7 @@ func (d *conductor) conclude(call *Call, result *basket.Result, fate basket.Fate
 	case fate == basket.Cramped:
 		return failure(ErrNotApplied, ServerError("TOOBIG "+strconv.Itoa(d.machine.Needs())))
 	case result.Error != "":
-		return failure(ErrNotApplied, ServerError("ERR "+result.Error))
+		return failure(ErrNotApplied, ServerError(wire.Refusal(result.Error).String()))
 	}
 	call.Reply = call.named.several.Reply(result)
 	return nil

@@ -47,6 +47,26 @@ func version(t *testing.T, c *client.Client, key string) string {
 	return fmt.Sprint(item.Version)
 }
 
+// free deletes keys, which may be guarded.
+func free(t *testing.T, c *client.Client, keys ...string) {
+	t.Helper()
+	items, err := c.MGet(t.Context(), keys...)
+	devtest.Must(t, err)
+	devtest.Must(t, c.CompareAndDelete(t.Context(), items...))
+}
+
+// overwrite gives them a value, and no timer.
+func overwrite(t *testing.T, c *client.Client, value string, keys ...string) {
+	t.Helper()
+	items, err := c.MGet(t.Context(), keys...)
+	devtest.Must(t, err)
+	for i := range items {
+		items[i].Value = []byte(value)
+	}
+	_, err = c.CompareAndSet(t.Context(), 0, items...)
+	devtest.Must(t, err)
+}
+
 // ask sends the script as any Redis client would. It returns "row:seat", "sold out", or the error's code.
 func ask(t *testing.T, c *client.Client, block, order string, args ...string) string {
 	t.Helper()
@@ -101,7 +121,7 @@ func testAgainstSearch(t *testing.T, c *client.Client) {
 			at := random.IntN(len(holds))
 			h := holds[at]
 			holds = slices.Delete(holds, at, at+1)
-			do(t, c, append([]string{"DEL"}, b.Seats(h)...)...)
+			free(t, c, b.Seats(h)...)
 			mark(h, false)
 		case choice == 2: // A fan picks a seat, without the script.
 			h := Hold{Row: 1 + random.IntN(b.Rows), First: 1 + random.IntN(b.RowSeats), Count: 1}
@@ -176,7 +196,7 @@ func testSharing(t *testing.T, c *client.Client) {
 	do(t, c, "SET", b.Seat(1, 1), "sold")
 	early := version(t, c, b.Name)
 	expect(t, "the first search", askSince(early), "2:1")
-	do(t, c, "DEL", b.Seat(1, 1))
+	free(t, c, b.Seat(1, 1))
 	expect(t, "a row that was full earlier, and one that is full now, are not a full block", askSince(early), "1:1")
 
 	expect(t, "a full block", askSince(early), "sold out")
@@ -193,10 +213,10 @@ func testSharing(t *testing.T, c *client.Client) {
 	b = Block{"{sharing again}", 3, 1}
 	do(t, c, "SET", b.Seat(1, 1), "sold")
 	expect(t, "the first search", askSince("0"), "2:1")
-	do(t, c, "DEL", b.Seat(1, 1))
+	free(t, c, b.Seat(1, 1))
 	late := version(t, c, b.Name)
 	if askSince("0") == "3:1" { // unless the note has run out already
-		do(t, c, "DEL", b.Seat(3, 1))
+		free(t, c, b.Seat(3, 1))
 		expect(t, "a seat freed before the read", askSince(late), "1:1")
 	}
 }
@@ -204,12 +224,12 @@ func testSharing(t *testing.T, c *client.Client) {
 func testUsedOrder(t *testing.T, c *client.Client) {
 	request := []string{"2", "2", "2", "hold:ann", "600000"}
 	for name, meanwhile := range map[string]func(b Block){
-		"released":                    func(b Block) { do(t, c, "DEL", b.Seat(1, 1), b.Seat(1, 2)) },
-		"retaken":                     func(b Block) { do(t, c, "MSET", b.Seat(1, 1), "hold:bob", b.Seat(1, 2), "hold:bob") },
-		"retaken with the same value": func(b Block) { do(t, c, "MSET", b.Seat(1, 1), "hold:ann", b.Seat(1, 2), "hold:ann") },
-		"confirmed":                   func(b Block) { do(t, c, "MSET", b.Seat(1, 1), "sold:ann", b.Seat(1, 2), "sold:ann") },
-		"half released":               func(b Block) { do(t, c, "DEL", b.Seat(1, 2)) },
-		"shortened":                   func(b Block) { do(t, c, "PEXPIRE", b.Seat(1, 2), "1") },
+		"released":                    func(b Block) { free(t, c, b.Seat(1, 1), b.Seat(1, 2)) },
+		"retaken":                     func(b Block) { overwrite(t, c, "hold:bob", b.Seat(1, 1), b.Seat(1, 2)) },
+		"retaken with the same value": func(b Block) { overwrite(t, c, "hold:ann", b.Seat(1, 1), b.Seat(1, 2)) },
+		"confirmed":                   func(b Block) { overwrite(t, c, "sold:ann", b.Seat(1, 1), b.Seat(1, 2)) },
+		"half released":               func(b Block) { free(t, c, b.Seat(1, 2)) },
+		"shortened":                   func(b Block) { do(t, c, "SET", b.Seat(1, 2), "hold:ann", "IFEQ", "hold:ann", "PX", "1") },
 	} {
 		b := Block{"{" + name + "}", 2, 2}
 		expect(t, name, ask(t, c, b.Name, "ann", request...), "1:1")
@@ -248,7 +268,7 @@ func testOpenOrder(t *testing.T, c *client.Client) {
 	expect(t, "an open order", hold(first), "1:1")
 	expect(t, "a repeat", hold(first), "1:1")
 	expect(t, "a repeat that found the order used", hold("0"), "1:1")
-	do(t, c, "DEL", b.Seat(1, 1), b.OrderKey("ann")) // as when the hold's time is up
+	free(t, c, b.Seat(1, 1), b.OrderKey("ann")) // as when the hold's time is up
 	expect(t, "a very late copy", hold(first), "ORDERUSED")
 	second := open()
 	expect(t, "one that follows a very late copy of the opening", hold(first), "ORDERUSED")

@@ -35,8 +35,9 @@ func TestTicketsThatAreRefundedAsTheManualSaysCanBeSoldAgain(t *testing.T) {
 		must(t, err)
 		_, err = w.tutti.Do(ctx, "DELIFEQ", first.Holds[0].keys()[0], sold+first.ID)
 		must(t, err)
-		_, err = w.tutti.Do(ctx, "DEL", first.Holds[1].keys()[0])
+		claim, err := w.tutti.Get(ctx, first.Holds[1].keys()[0])
 		must(t, err)
+		must(t, w.tutti.CompareAndDelete(ctx, claim))
 	}
 	refund()
 	must(t, record(ctx, w.db, first.sale("ann"))) // as a consumer that had been frozen would

@@ -45,7 +45,7 @@ func storedMarks() []byte {
 		if err != nil {
 			panic(err)
 		}
-		part := basket.Part{PartID: basket.PartID{Number: 1}}
+		part := basket.Part{PartID: basket.PartID{Number: 1}, Terms: basket.Terms{Conditional: true, Guards: true}}
 		write(clauses+", marked", func(tx *kv.Txn) { participant.Prepare(tx, part, r.Clauses) })
 		write(clauses+", marked", func(tx *kv.Txn) { participant.Place(tx, part) })
 		write(clauses+", settled", func(tx *kv.Txn) { participant.Settle(tx, part, true) })

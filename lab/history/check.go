@@ -26,6 +26,7 @@ const (
 
 // The promises that Check judges only if the history puts them to the test.
 const (
+	GuardsHold   = "no blind write changes a guarded key"
 	Serializable = "requests are strictly serializable"
 	SameReply    = "a resent request gets the same reply"
 	NoOversale   = "no pool is oversold"
@@ -54,6 +55,8 @@ type Options struct {
 
 	// keysEndApart waives EndsWhole.
 	keysEndApart bool
+	// blindWritesPass waives GuardsHold.
+	blindWritesPass bool
 }
 
 // Never is a value of Options.Late.
@@ -96,7 +99,7 @@ func Check(ops []*Op, o Options) Verdicts {
 			narrow = append(narrow, op)
 		}
 	}
-	for _, v := range append(checkPools(ops, o), sameReply, checkGraph(wide)) {
+	for _, v := range append(checkPools(ops, o), countGuards(narrow), sameReply, checkGraph(wide)) {
 		if v.Checked > 0 {
 			j = append(j, v)
 		}
@@ -157,6 +160,17 @@ func (j judge) count(ops []*Op) {
 	}
 }
 
+// countGuards returns GuardsHold as it stands before the search, which is what judges it.
+func countGuards(ops []*Op) Verdict {
+	v := Verdict{Promise: GuardsHold}
+	for _, op := range ops {
+		if op.Writes() && op.mayApply() && op.Guards {
+			v.Checked++
+		}
+	}
+	return v
+}
+
 // partition splits the operations that can matter into groups that share no key.
 func partition(ops []*Op) (groups [][]*Op) {
 	ops = slices.DeleteFunc(slices.Clone(ops), func(op *Op) bool {
@@ -206,7 +220,11 @@ func examine(group []*Op, o Options) finding {
 	lenient.Late = forever
 	apart := o
 	apart.keysEndApart = true
+	unguarded := o
+	unguarded.blindWritesPass = true
 	switch {
+	case search(group, unguarded) == porcupine.Ok:
+		f.broken = []string{GuardsHold}
 	case search(group, lenient) == porcupine.Ok:
 		f.broken = []string{NoLateExpiry}
 	case search(group, apart) == porcupine.Ok:
@@ -295,7 +313,7 @@ func keyByKey(group []*Op) (parts []*Op) {
 				// Any of the keys may have been the reason.
 				part.Outcome, a = Done, Access{Key: a.Key, Saw: a.Saw}
 			}
-			part.Keys = []Access{a}
+			part.Keys, part.Guards = []Access{a}, false // The condition may be on another key.
 			parts = append(parts, &part)
 		}
 	}

@@ -39,6 +39,11 @@ func (op *Op) piped() *Op {
 	return op
 }
 
+func (op *Op) guarding() *Op {
+	op.Guards = true
+	return op
+}
+
 func set(key, value string) Access { return Access{Key: key, Then: Set, Value: value} }
 func del(key string) Access        { return Access{Key: key, Then: Delete} }
 func incr(key, sum string) Access  { return Access{Key: key, Then: Add, Delta: 1, Value: sum} }
@@ -69,6 +74,14 @@ func TestCheck(t *testing.T) {
 			op(1, 3, Refused, cas("b", 0, "bob"), cas("c", 0, "bob")),
 			op(4, 5, Done, cas("a", 4, "sold"), cas("b", 4, "sold")).at(9),
 			op(5000, 5001, Done, sawAt("a", "sold", 9), sawAt("b", "sold", 9), sawAt("c", "", 0)),
+		}},
+		"a blind delete of a sale": {ops: []*Op{
+			op(0, 1, Done, cas("a", 0, "ann")).guarding(),
+			op(2, 3, Done, Access{Key: "a", If: ValueIs, IfValue: "ann", Then: Set, Value: "sold"}), op(4, 5, Done, del("a")),
+		}, broken: []string{GuardsHold}},
+		"a blind write after a refund": {ops: []*Op{
+			op(0, 1, Done, cas("a", 0, "ann")).guarding(),
+			op(2, 3, Done, Access{Key: "a", If: ValueIs, IfValue: "ann", Then: Delete}), op(4, 5, Done, set("a", "x")), op(6, 7, Done, del("a")),
 		}},
 		"reads that overlap a write": {ops: []*Op{
 			op(0, 9, Done, set("a", "x")), op(1, 2, Done, saw("a", "")), op(3, 4, Done, saw("a", "x")),

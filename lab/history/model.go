@@ -21,6 +21,8 @@ type cell struct {
 	// pool is set on a claim, and transient on a pool that ends with its last claim.
 	pool      string
 	transient bool
+	// guarded is set from a write that Guards until the key is gone.
+	guarded bool
 }
 
 // A timer may fire from mayEnd on, and must have fired after mustEnd. Keys that got the same timer
@@ -213,11 +215,24 @@ func (r rules) run(s state, op *Op) bool {
 		}
 		if op.Outcome == Refused {
 			canFail = canFail || a.Blamed == blames && (c.canFail(a) || r.canLack(s, a, op))
-		} else if !c.satisfy(a) || !r.change(s, c, a, op) {
+		} else if !c.satisfy(a) || c.needsCondition(a) && !r.blindWritesPass && !op.conditional() || !r.change(s, c, a, op) {
 			return false
+		} else if op.Guards && a.Then != Nothing && c.present {
+			c.guarded = true
 		}
 	}
 	return (op.Outcome != Refused || canFail) && (op.Found == nil || *op.Found == found)
+}
+
+// needsCondition reports whether an access would change a guarded key. A claim may lose its timer on any terms.
+func (c *cell) needsCondition(a *Access) bool {
+	switch a.Then {
+	case Nothing, Claim, Stock:
+		return false
+	case Expire:
+		return c.guarded && (a.TTL != 0 || c.timer.setBy != nil && c.pool == "")
+	}
+	return c.guarded
 }
 
 func (c *cell) show(s Sight) bool {

@@ -30,6 +30,8 @@ type Op struct {
 	Outcome Outcome  `json:"outcome"`
 	// Spans is set if its keys, with Request, are in several slots.
 	Spans bool `json:"spans,omitempty"`
+	// Guards is set if it makes the keys that it writes guarded.
+	Guards bool `json:"guards,omitempty"`
 	// Version is what the changed keys got, or zero if the answer did not say.
 	Version uint64 `json:"version,omitempty"`
 	// Found is how many of the keys were present, if the answer said only that.
@@ -168,6 +170,11 @@ func (op *Op) Answered() bool { return op.Outcome == Done || op.Outcome == Refus
 // Writes reports whether the request asked for a change.
 func (op *Op) Writes() bool {
 	return slices.ContainsFunc(op.Keys, func(a Access) bool { return a.Then != Nothing })
+}
+
+// conditional reports whether the request names the version or the value of a key that it writes.
+func (op *Op) conditional() bool {
+	return slices.ContainsFunc(op.Keys, func(a Access) bool { return a.Then != Nothing && a.If != Present && a.needsPresent() })
 }
 
 func (op *Op) mayApply() bool { return op.Outcome != Refused && op.Outcome != NotApplied }

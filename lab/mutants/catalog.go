@@ -28,6 +28,7 @@ var catalog = slices.Concat(
 	nameBugs,
 	historyBugs,
 	commandBugs,
+	guardBugs,
 	basketBugs,
 	marketBugs, queueBugs,
 	interpreterBugs,

@@ -251,7 +251,7 @@ func (co *coordination) proceed(steps []basket.Step) {
 	case fate != basket.Answered:
 		co.end(nil, client.ErrNotApplied)
 	case result.Error != "":
-		co.end(nil, client.ServerError("ERR "+result.Error))
+		co.end(nil, client.ServerError(wire.Refusal(result.Error).String()))
 	default:
 		co.end(co.several.Reply(&result), nil)
 	}

@@ -23,7 +23,8 @@ func TestAFullClusterGivesKeysTimersAcrossSlots(t *testing.T) {
 		result, fate, _ := c.Outcome()
 		s.require(fate == basket.Answered && result.Applied(), "the timers are refused")
 		s.require(cast[0].peer(0).Keys.Reserved() < table.ConfirmBytes, "room has been reserved that there is not")
-		s.require(s.exchange("PERSIST a").reply == ":1\r\n" && s.exchange("PERSIST b").reply == ":1\r\n", "a key has no timer")
+		s.require(s.exchange("PTTL a").reply != ":-1\r\n" && s.exchange("PTTL b").reply != ":-1\r\n", "a key has no timer")
+		s.require(s.exchange("SET a sold IFEQ sold").reply == "+OK\r\n" && s.exchange("SET b sold IFEQ sold").reply == "+OK\r\n", "a timer cannot be taken away")
 	})
 }
 
@@ -36,6 +37,12 @@ func (s *story) applies(spans bool, name, clauses string) bool {
 	c, _ := s.coordinate("CAS.DO {a}"+name+" KEEP 3600000 "+clauses, 2*stepsInAll)
 	result, fate, _ := c.Outcome()
 	return fate == basket.Answered && result.Applied()
+}
+
+// refund deletes a key by its version, and reports whether it is gone.
+func (s *story) refund(key string) bool {
+	read := strings.TrimSpace(s.exchange("CAS.GET " + key).reply)
+	return s.exchange("CAS.DEL "+key+" "+read[strings.LastIndexByte(read, ':')+1:]).reply == ":1\r\n"
 }
 
 // spendReserve deletes keys that are no holds until that is refused.
@@ -68,7 +75,7 @@ func TestEveryHoldOfAFullClusterCanEndThoughItsClientHasSpentTheReserve(t *testi
 			}
 			s.require(cast[0].core.Stats().KeyBytes <= full, "the holds' ends have taken the keys from %d bytes to %d", full, cast[0].core.Stats().KeyBytes)
 			for n := range holds {
-				s.exchange(fmt.Sprintf("DEL {b}s%d", n))
+				s.refund(fmt.Sprint("{b}s", n))
 			}
 		})
 	}
@@ -81,12 +88,13 @@ func TestAClientWhoseRepliesPileUpIsRefusedHoldsAndNeverConfirms(t *testing.T) {
 		p.memoryLimit = 2 << 20
 		onStageWith(t, p, 3, func(s *story, cast []*node) {
 			s.exchange("SET {b}early held PX 3600000")
-			for n := 0; s.exchange("SET b held PX 99999").outcome != kv.OverBudget; n++ {
-				s.require(s.applies(spans, fmt.Sprintf("%0900d", n), "PERSIST b"), "hold %d cannot be confirmed", n)
+			s.exchange("SET b held")
+			for n := 0; s.exchange("SET b held IFEQ held PX 99999").outcome != kv.OverBudget; n++ {
+				s.require(s.applies(spans, fmt.Sprintf("%0900d", n), "IFEQ b held PERSIST b"), "hold %d cannot be confirmed", n)
 				s.require(cast[0].core.Stats().KeyBytes < p.memoryLimit/3, "one client's replies take a third of the room")
 			}
 			s.require(s.applies(spans, "last", "SET {b}early sold SET {b}outbox sale"), "an earlier hold cannot be confirmed")
-			s.require(s.hear(s.utter(kv.Pass{Client: 2}, wordsOf("SET b held PX 99999"))).outcome == kv.Done, "another client's hold is refused")
+			s.require(s.hear(s.utter(kv.Pass{Client: 2}, wordsOf("SET b held IFEQ held PX 99999"))).outcome == kv.Done, "another client's hold is refused")
 		})
 	}
 }
@@ -100,7 +108,7 @@ func TestAHoldThatWasMadeOnAFullClusterCanBeConfirmedWithALongerValue(t *testing
 			defer giveRoom(room.Plenty, cast...)
 			s.pass(2 * s.lease)
 			s.require(s.applies(spans, "hold", "SET b held PX 99999"), "the seat cannot be held")
-			confirm := "SET b held" + strings.Repeat("s", table.ConfirmBytes)
+			confirm := "IFEQ b held SET b held" + strings.Repeat("s", table.ConfirmBytes)
 			s.require(!s.applies(spans, "early", confirm), "an overfull cluster grows")
 			giveRoom(room.Full, cast...)
 			s.pass(2 * s.lease)
@@ -117,7 +125,7 @@ func TestChangesOfSeatSaveOnlySoManyReplies(t *testing.T) {
 		p.memoryLimit = 2 << 20
 		onStageWith(t, p, 3, func(s *story, cast []*node) {
 			s.exchange("SET " + row + "0 held PX 99999")
-			for n := 0; s.applies(spans, fmt.Sprintf("%0200d", n), fmt.Sprintf("DEL %s%d SET %s%d held PX 99999", row, n, row, n+1)); n++ {
+			for n := 0; s.applies(spans, fmt.Sprintf("%0200d", n), fmt.Sprintf("IFEQ %[1]s%[2]d held DEL %[1]s%[2]d SET %[1]s%[3]d held PX 99999", row, n, n+1)); n++ {
 				s.require(cast[0].core.Stats().KeyBytes < p.memoryLimit/3, "one client's replies take a third of the room")
 			}
 		})

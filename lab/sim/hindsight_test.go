@@ -24,7 +24,7 @@ func TestNoChainOfNewPoolsOrEndingTimersHoldsAWatcherBack(t *testing.T) {
 		"takes":            {"DEL c", "TAKE {b}pool# {b}claim# 1 OF 6 PX 600000"},
 		"unwatched claims": {"DEL c", "TAKE {b}pool# claim#{b} 1 OF 6"},
 		"confirms":         {"CAS.DO r#{b} TAKE {b}pool# {b}claim# 1 OF 6 PX 600000", "PERSIST {b}claim#"},
-		"releases":         {"CAS.DO r#{b} TAKE {b}pool# {b}claim# 1 OF 6", "DEL {b}claim#"},
+		"releases":         {"CAS.DO r#{b} TAKE {b}pool# {b}claim# 1 OF 6", "IFEQ {b}claim# 1 DEL {b}claim#"},
 		"short holds":      {"SET {b}other# x PX 30", "SET {b}seat# x PX 10"},
 		"checks":           {"CAS.SET {b}seat# 0 x {b}other# 0 x PX 30", "IFEQ {b}seat# x"},
 	} {
@@ -73,7 +73,7 @@ func TestASecondWatchersSnapshotLacksAPoolThatTheFirstHasSeenEnd(t *testing.T) {
 		s.exchange("CAS.DO {b}request TAKE {b}p {b}p0 1 OF 6")
 		first := s.watchPools()
 		first.history()
-		_, release := s.coordinate("CAS.DO d DEL {b}p0 DEL a", upToTheDecision)
+		_, release := s.coordinate("CAS.DO d IFEQ {b}p0 1 DEL {b}p0 DEL a", upToTheDecision)
 		s.coordinate("CAS.DO {d}2 TAKE {b}p {b}p1 1 OF 6 DEL {a}2", upToTheDecision)
 		release(9 * stepsInAll)
 		first.history()
@@ -185,10 +185,11 @@ func TestAWatchedPoolComesAndGoesWithItsClaims(t *testing.T) {
 			pool := pick(s.rand, "{b}p", "{b}q")
 			claim := pool + pick(s.rand, "0", "1", "2")
 			take := fmt.Sprintf("TAKE %s %s 1 OF 6", pool, claim)
-			clause := pick(s.rand, take, take+" PX 20", take+" PX 60", "DEL "+claim, "DEL "+claim, "PERSIST "+claim, "PEXPIRE "+claim+" 30", "IFEQ "+claim+" 1")
+			check := "IFEQ " + claim + " 1"
+			clause := pick(s.rand, take, take+" PX 20", take+" PX 60", check+" DEL "+claim, check+" DEL "+claim, "PERSIST "+claim, check+" PEXPIRE "+claim+" 30", check)
 			switch {
 			case s.chance(0.1):
-				s.exchange(fmt.Sprintf("CAS.DO r%d{b} SET c{b} x PX 10 %s", turn, clause))
+				s.exchange(fmt.Sprintf("CAS.DO r%d{b} SET c%[1]d{b} x PX 10 %s", turn, clause))
 			case s.chance(0.15):
 				s.exchange("SET c x PX 10")
 				s.pass(15 * ms)

@@ -186,11 +186,11 @@ func TestAFullClusterConfirmsAndReleasesBaskets(t *testing.T) {
 			defer n.core.SetDiskRoom(room.Plenty)
 		}
 		s.pass(2 * s.lease)
-		s.require(!applies("CAS.DO r2 DEL a SET d held PX 99999") && s.unmarked(), "a full cluster grows, or keeps the marks of a refused request")
+		s.require(!applies("CAS.DO r2 IFEQ a held DEL a SET d held PX 99999") && s.unmarked(), "a full cluster grows, or keeps the marks of a refused request")
 		s.require(s.exchange("POOL.TAKE c {c}3 1").outcome == kv.Full, "a full cluster makes a claim")
 		s.require(applies("CAS.DO r3 IFEQ a held SET a "+strings.Repeat("sold", 50)+" PERSIST {c}1"), "a confirm across slots fails")
 		s.require(s.exchange("CAS.DO {c}r PERSIST {c}2").outcome == kv.Done, "a confirm in one slot fails")
-		s.require(applies("CAS.DO r4 DEL b DEL {c}2"), "a release fails")
+		s.require(applies("CAS.DO r4 IFEQ b held DEL b DEL {c}2"), "a release fails")
 		s.require(s.exchange("POOL.GET c").reply == "*3\r\n:9\r\n:0\r\n:1\r\n", "the pool's sums are wrong")
 	})
 }
@@ -274,7 +274,7 @@ func TestThereIsRoomForAReplyToTheConfirmOfEveryHold(t *testing.T) {
 		}
 		s.require(holds > 1000, "only %d holds fit", holds)
 		for n := range holds {
-			s.require(s.exchange(fmt.Sprintf("CAS.DO {b}c%d PERSIST {b}%[1]d", n)).outcome == kv.Done, "only %d of %d holds can be confirmed", n, holds)
+			s.require(s.exchange(fmt.Sprintf("CAS.DO {b}c%d IFEQ {b}%[1]d held PERSIST {b}%[1]d", n)).outcome == kv.Done, "only %d of %d holds can be confirmed", n, holds)
 		}
 	})
 }

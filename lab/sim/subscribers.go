@@ -371,7 +371,7 @@ func (w *world) checkSubscribersArrive() {
 		want := map[string]table.Entry{}
 		for e := range stored.All() {
 			if shown, present := e.Shown(); present && s.covers(e.Key) && e.Expiry == 0 {
-				shown.Kind = table.Plain
+				shown.Kind, shown.Guarded = table.Plain, false
 				want[string(e.Key)] = shown
 			}
 		}

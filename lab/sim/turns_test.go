@@ -174,6 +174,7 @@ func TestRequestsThatWaitForAnOutageHoldNoSoundKeyUp(t *testing.T) {
 	onStage(t, 6, 3, func(s *story, cast []*node) {
 		others, c, open := s.apart(cast), &caller{w: s.world}, true
 		s.exchange("POOL.SET {c} 999")
+		s.exchange("SET {c}k z")
 		s.coordinate("CAS.DO a SET b x TAKE {c} {c}0 1", 5)
 		for _, n := range others {
 			n.crash()
@@ -187,13 +188,13 @@ func TestRequestsThatWaitForAnOutageHoldNoSoundKeyUp(t *testing.T) {
 				}
 			})
 		}
-		for _, line := range []string{"MSET b y {c}k y", "MGET b {c}k", "POOL.GET {c}", "MGET a {c}k"} {
+		for _, line := range []string{"CAS.DO {b}stuck IFEQ {c}k z SET b y SET {c}k z", "MGET b {c}k", "POOL.GET {c}", "MGET a {c}k"} {
 			repeat(line)
 		}
 		s.pass(600 * ms)
 		for i := range 100 {
 			answered := false
-			c.do(strings.Fields(fmt.Sprintf("CAS.DO {b}%d SET {c}k z TAKE {c} {c}n%[1]d 1", i)), gatewaysPatience, func(_ any, err error) { answered = err == nil })
+			c.do(strings.Fields(fmt.Sprintf("CAS.DO {b}%d IFEQ {c}k z SET {c}k z TAKE {c} {c}n%[1]d 1", i)), gatewaysPatience, func(_ any, err error) { answered = err == nil })
 			s.pass(30 * ms)
 			s.require(answered, "request %d on sound keys is held up", i)
 		}
@@ -290,7 +291,7 @@ func TestABasketThatSetsAShortTimerCommitsOnSlowDisks(t *testing.T) {
 		s.settle()
 		for i := range 20 {
 			c := &caller{w: s.world}
-			c.do(strings.Fields(fmt.Sprintf("CAS.DO r%d SET a sold SET b 1 PX 1", i)), 3*time.Second, func(_ any, err error) { s.require(err == nil, "request %d gives %v", i, err) })
+			c.do(strings.Fields(fmt.Sprintf("CAS.DO r%d SET {a}%[1]d sold SET {b}%[1]d 1 PX 1", i)), 3*time.Second, func(_ any, err error) { s.require(err == nil, "request %d gives %v", i, err) })
 			s.require(s.within(time.Minute, func() bool { return c.underWay == 0 }), "request %d never ends", i)
 		}
 	})

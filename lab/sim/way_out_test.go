@@ -56,7 +56,7 @@ func TestHoweverAClusterHasFilledItsHoldsEndAndItGrowsAgain(t *testing.T) {
 					s.require(s.applies(r.IntN(4) == 0, fmt.Sprintf("%036d", n), clause), "hold %d cannot end", n)
 				}
 				for n := range values {
-					s.require(s.exchange(fmt.Sprintf("DEL {b}s%d", n)).outcome == kv.Done, "key %d cannot be deleted", n)
+					s.require(s.refund(fmt.Sprint("{b}s", n)), "key %d cannot be deleted", n)
 				}
 				s.pass(s.leases(2))
 				s.require(s.exchange("SET {b}new held PX 1000").outcome == kv.Done, "growth does not resume")

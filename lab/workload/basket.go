@@ -3,6 +3,7 @@ package workload
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/lab/history"
@@ -17,7 +18,7 @@ func Once(request string, c Command) Command {
 
 // Basket is CAS.DO, with the check and the write of each access. It adds the pools to the keys.
 func Basket(request string, keys ...history.Access) Command {
-	c := Command{args: []string{"CAS.DO", request}, request: request, keys: withPools(keys)}
+	c := Command{args: []string{"CAS.DO", request}, request: request, guards: true, keys: withPools(keys)}
 	// These have the index of an access for each clause, and for each that writes.
 	var clauses, writes []int
 	for i, a := range keys {
@@ -118,7 +119,7 @@ func Stock(pool string, capacity int) Command {
 // takeFromPool is POOL.TAKE.
 func takeFromPool(claim history.Access) Command {
 	args := append([]string{"POOL.TAKE"}, writeClause(claim)[1:]...)
-	return Command{args: args, keys: withPools([]history.Access{claim}), read: func(op *history.Op, reply any) bool {
+	return Command{args: args, guards: true, keys: withPools([]history.Access{claim}), read: func(op *history.Op, reply any) bool {
 		a, numbers := &op.Keys[0], integers(reply)
 		if reply == nil {
 			op.Outcome, a.Blamed = history.Refused, true
@@ -149,3 +150,12 @@ func forbidden(key string, args ...string) Command {
 	c.name, c.expected = "forbidden "+args[0], map[string]history.Outcome{"ERR": history.NotApplied}
 	return c
 }
+
+// barred is a blind write of a key that is known to be guarded, which must get an error.
+func barred(c Command) Command {
+	c.name, c.read = "barred "+c.args[0], func(*history.Op, any) bool { return false }
+	return c
+}
+
+// isGuarded reports whether a request has been refused for a guarded key.
+func isGuarded(op *history.Op) bool { return strings.Contains(op.Error, "GUARDED ") }

@@ -21,6 +21,8 @@ type Command struct {
 	// route, if it is set, says where to send it in place of the first of keys.
 	route string
 	keys  []history.Access
+	// guards is set for CAS.SET, CAS.DO and POOL.TAKE.
+	guards bool
 	// read fills in op from a reply that is not an error, and reports whether it had the right shape.
 	read func(op *history.Op, reply any) bool
 	// expected gives the meaning of errors that start with its keys, for a command that invites them.
@@ -33,7 +35,7 @@ func (c Command) Args() []string { return c.args }
 // Begin returns the record of the command as it is sent.
 func (c Command) Begin(who int, now time.Duration) *history.Op {
 	home := slot.Of(cmp.Or(c.request, c.keys[0].Key))
-	return &history.Op{Client: who, Command: cmp.Or(c.name, c.args[0]), Request: c.request, Keys: slices.Clone(c.keys), Start: now,
+	return &history.Op{Client: who, Command: cmp.Or(c.name, c.args[0]), Request: c.request, Guards: c.guards, Keys: slices.Clone(c.keys), Start: now,
 		Spans: slices.ContainsFunc(c.keys, func(a history.Access) bool { return slot.Of(a.Key) != home })}
 }
 
@@ -81,7 +83,7 @@ func Read(keys ...string) Command {
 
 // Swap is CAS.SET, giving all the seats one value.
 func Swap(value string, ttl time.Duration, seats ...Seat) Command {
-	c := Command{args: []string{"CAS.SET"}, read: func(op *history.Op, reply any) bool {
+	c := Command{args: []string{"CAS.SET"}, guards: true, read: func(op *history.Op, reply any) bool {
 		version, _ := reply.(int64)
 		if op.Version = uint64(version); reply == nil {
 			op.Outcome = history.Refused

@@ -105,7 +105,8 @@ func (s *Shopper) mixSeveral(r row) {
 func (s *Shopper) mixPool(r row) {
 	claim := s.mixedClaim(r)
 	claim.If = history.Always
-	commands := []Command{takeFromPool(claim), takeFromPool(claim), deleteAll([]string{claim.Key}), Stock(r.annex("pool"), s.Random.IntN(7))}
+	commands := []Command{takeFromPool(claim), takeFromPool(claim), deleteAll([]string{claim.Key}),
+		single(history.Access{Key: claim.Key, If: history.ValueIs, IfValue: claim.Value, Then: history.Delete}, oneOrRefused, "DELIFEQ", claim.Key, claim.Value), Stock(r.annex("pool"), s.Random.IntN(7))}
 	s.Do(commands[s.Random.IntN(len(commands))])
 	s.Do(Sums(claim.Taking.Pool))
 }

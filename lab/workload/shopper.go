@@ -12,7 +12,7 @@ import (
 )
 
 // A Market is the keys that some shoppers contend for. Each of its sections is a slot with a few seats, a few
-// registers that are never deleted, standing room, and a limit that lasts as long as its claims. Baskets link
+// registers that are never deleted, a few notes that only blind writes set, standing room, and a limit that lasts as long as its claims. Baskets link
 // them all, so no value and no claim is used twice: that lets history.Options.Wide check them without a search.
 type Market struct {
 	// Name begins every key but those of requests.
@@ -124,7 +124,7 @@ func (s *Shopper) anySection() int {
 	return s.section
 }
 
-// some returns up to so many different seats or registers.
+// some returns up to so many different seats, registers or notes.
 func (s *Shopper) some(kind string, most int) (keys []string) {
 	for range 1 + s.Random.IntN(most) {
 		if key := s.Market.Key(s.anySection(), fmt.Sprint(kind, s.Random.IntN(sectionSeats))); !slices.Contains(keys, key) {
@@ -139,7 +139,7 @@ func (s *Shopper) insist(c Command) *history.Op {
 	takes := slices.ContainsFunc(c.keys, func(a history.Access) bool { return a.Then == history.Claim })
 	op := s.Do(c)
 	began := op.Start
-	for !op.Answered() && op.End-began < resendWithin && (takes || !s.oneIn(8)) && s.think() {
+	for !op.Answered() && !isGuarded(op) && op.End-began < resendWithin && (takes || !s.oneIn(8)) && s.think() {
 		op = s.Do(c)
 	}
 	if !op.Answered() || !s.oneIn(4) {
@@ -208,11 +208,39 @@ func (s *Shopper) order() {
 	switch choice := s.Random.IntN(8); {
 	case choice < 5:
 		sold := change(held, history.Access{Then: history.Set, Value: s.Market.Unique("sold")})
-		if s.basket(sold...).Outcome != history.Refused {
+		outcome := s.basket(sold...).Outcome
+		if outcome != history.Refused {
 			s.owned = append(s.owned, sold)
+		}
+		if outcome == history.Done && s.think() {
+			s.tryToUndo(sold)
 		}
 	case choice < 7:
 		s.basket(change(held, history.Access{Then: history.Delete})...)
+	}
+}
+
+// tryToUndo sends a blind write to a sale of its own, which nobody else refunds. Some sales are first written again.
+func (s *Shopper) tryToUndo(sold []history.Access) {
+	a := &sold[s.Random.IntN(len(sold))]
+	if again := (history.Access{Key: a.Key, If: history.ValueIs, IfValue: a.Value, Then: history.Set, Value: s.Market.Unique("sold")}); a.Then == history.Set && s.oneIn(3) {
+		if s.Do(set(again)).Outcome != history.NotApplied {
+			s.owned = append(s.owned, []history.Access{again})
+		}
+	}
+	remove, expire := history.Access{Key: a.Key, Then: history.Delete}, history.Access{Key: a.Key, Then: history.Expire, TTL: s.ttl()}
+	request := s.Market.RequestBeside(s.Market.Key(s.anySection(), ""))
+	withOthers := append(slices.DeleteFunc(s.some("seat", 2), func(key string) bool { return key == a.Key }), a.Key)
+	attempts := []Command{
+		deleteAll([]string{a.Key}), deleteAll(withOthers), single(expire, nil, "PEXPIRE", a.Key, milliseconds(expire.TTL)),
+		Once(s.Market.RequestBeside(a.Key), deleteAll([]string{a.Key})), Basket(request, remove),
+	}
+	if a.Then == history.Set {
+		attempts = append(attempts, setAll(withOthers, s.Market.Unique("v"), history.Always, 0))
+	}
+	// A write that a plain connection abandons could run after the refund, and would then be allowed.
+	if s.Spans {
+		s.Do(barred(attempts[s.Random.IntN(len(attempts))]))
 	}
 }
 
@@ -265,13 +293,18 @@ func (s *Shopper) stand() {
 	pool, extend := claim.Taking.Pool, history.Access{Key: key, Then: history.Expire, TTL: s.ttl()}
 	next := []Command{
 		single(history.Access{Key: key, Then: history.Expire}, persisted, "PERSIST", key),
-		single(extend, seeing(sawPresence), "PEXPIRE", key, milliseconds(extend.TTL)),
-		single(history.Access{Key: key, Then: history.Delete}, seeing(sawPresence), "DEL", key),
+		single(history.Access{Key: key, If: history.ValueIs, IfValue: claim.Value, Then: history.Delete}, oneOrRefused, "DELIFEQ", key, claim.Value),
 		Release(Seat{key, op.Keys[0].Got}),
+	}
+	if claim.TTL != 0 {
+		next = append(next, single(extend, seeing(sawPresence), "PEXPIRE", key, milliseconds(extend.TTL), "XX"))
+	} else {
+		extend.If, extend.IfValue = history.ValueIs, claim.Value
+		next = append(next, Basket(s.Market.RequestBeside(key), extend))
 	}
 	// A write that a plain connection abandons could run once the claim is gone, and would then be allowed.
 	if claim.TTL == 0 && s.Spans {
-		next = append(next, forbidden(pool, "DEL", pool), forbidden(pool, "SET", pool, "99"), forbidden(key, "INCR", key), forbidden(key, "SET", key, "99"))
+		next = append(next, forbidden(pool, "DEL", pool), forbidden(pool, "SET", pool, "99"), forbidden(key, "INCR", key), forbidden(key, "SET", key, "99", "IFEQ", claim.Value))
 	}
 	s.Do(next[s.Random.IntN(len(next))])
 	s.Do(Sums(pool))
@@ -319,14 +352,14 @@ func (s *Shopper) shuffle() {
 }
 
 func (s *Shopper) browse() {
-	s.read(append(s.some("seat", 6), s.some("register", 6)...))
+	s.read(slices.Concat(s.some("seat", 6), s.some("register", 6), s.some("note", 3)))
 	s.Do(Sums(s.newClaim(0).Taking.Pool))
 }
 
 // meddle sends one of Redis's commands on several keys.
 func (s *Shopper) meddle() {
 	seats, value := s.some("seat", 3), s.Market.Unique("v")
-	commands := []Command{setAll(s.some("register", 3), value, history.Always, 0), setAll(seats, value, history.Absent, 0), deleteAll(seats), countAll(seats)}
+	commands := []Command{setAll(s.some("note", 3), value, history.Always, 0), setAll(seats, value, history.Absent, 0), deleteAll(seats), countAll(seats)}
 	c := commands[s.Random.IntN(len(commands))]
 	if op := s.Do(c); c.args[0] == "MSETNX" && op.Outcome != history.Refused {
 		s.owned = append(s.owned, c.keys)

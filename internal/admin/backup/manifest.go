@@ -24,8 +24,8 @@ const (
 	// claimName is the manifest's name while the backup is being made.
 	claimName = "unfinished"
 	// Format 1 lacks only the settings and the timers that are durations, so it is read as it is.
-	// Format 3 adds only the closed slots.
-	format = 3
+	// Format 3 adds only the closed slots. Format 4 adds guards, cancellations and the notes of version 3's baskets.
+	format = 4
 )
 
 // Manifest describes a backup. It is written last, so a directory without one is incomplete.
@@ -97,14 +97,6 @@ func (m *Manifest) Total() (total File) {
 	return total
 }
 
-// leastFormat lets an earlier release restore any backup of which it would overlook nothing.
-func (m *Manifest) leastFormat() int {
-	if len(m.Closed) > 0 {
-		return 3
-	}
-	return 2
-}
-
 // ID tells backups apart. It is never zero.
 func (m *Manifest) ID() uint64 { return binary.BigEndian.Uint64(m.checksum()) | 1 }
 
@@ -125,7 +117,7 @@ func hasChecksum(manifest []byte, sum string) bool {
 
 // write completes a backup whose files are all synced, given the file that claimed its directory.
 func (m *Manifest) write(dir string, f *os.File) error {
-	m.Format = m.leastFormat()
+	m.Format = format
 	m.SHA256 = hex.EncodeToString(m.checksum())
 	out := json.NewEncoder(f)
 	out.SetIndent("", " ")

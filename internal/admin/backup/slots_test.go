@@ -2,8 +2,9 @@ package backup
 
 import "testing"
 
-func TestOnlyABackupOfClosedSlotsHasFormatThree(t *testing.T) {
-	for want, closed := range map[int]Slots{2: nil, 3: {{0, 9}}} {
+// Releases before 0.5.0 would take a guard for part of a version, and refuse a format above three.
+func TestEveryBackupHasAFormatThatEarlierReleasesRefuse(t *testing.T) {
+	for _, closed := range []Slots{nil, {{0, 9}}} {
 		dir := t.TempDir()
 		f, err := claim(dir)
 		if err != nil {
@@ -13,7 +14,7 @@ func TestOnlyABackupOfClosedSlotsHasFormatThree(t *testing.T) {
 		if err := (&Manifest{Closed: closed}).write(dir, f); err != nil {
 			t.Fatal(err)
 		}
-		if m, err := readManifest(dir); err != nil || m.Format != want {
+		if m, err := readManifest(dir); err != nil || m.Format <= 3 {
 			t.Errorf("%+v, %v", m, err)
 		}
 	}

@@ -68,6 +68,9 @@ func (w *worker) prepareOrder(kind Kind, why errand, ttl time.Duration, due, now
 	}
 	if op.Command = s.venue.appendClaimClause(op.Command, op, o); kind == Hold {
 		op.Command[0] = "POOL.TAKE"
+	} else if kind == Release {
+		// A take whose reply was lost has no known version.
+		op.Command = append(op.Command[:0], "DELIFEQ", o.key, strconv.FormatInt(o.amount, 10))
 	}
 }
 

@@ -101,7 +101,7 @@ func (w Writer) write(e table.Entry) {
 		}
 	case old.Form() != table.ClaimForm:
 		tx.refuse(errReplyKey)
-	case w.terms < Retiming && errGuardedClaim == nil:
+	case w.terms < Retiming:
 		tx.refuse(errGuardedClaim)
 	case e.Deletes():
 		Pools{tx}.replace(old, e)

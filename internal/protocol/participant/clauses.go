@@ -70,7 +70,7 @@ func run(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) (result basket
 	// A failed check is the answer even if a write of the same guarded key comes before it.
 	conditional := terms.Conditional || passed < len(clauses)
 	for i := range clauses {
-		ok, err := i < passed && apply(tx, &clauses[i], conditional, &result), tx.TakeRefusal()
+		ok, err := i < passed && apply(tx, &clauses[i], termsOf(clauses[:i+1], conditional), &result), tx.TakeRefusal()
 		if i == passed {
 			err = unmet
 		}
@@ -84,7 +84,7 @@ func run(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) (result basket
 	}
 	// This comes last, so that a request may write one key twice.
 	for i := range clauses {
-		if terms.Guards && clauses[i].Verb.Writes() && false {
+		if terms.Guards && clauses[i].Verb.Writes() {
 			tx.Guard(clauses[i].Key)
 		}
 	}
@@ -104,14 +104,24 @@ func holds(tx *kv.Txn, c *basket.Clause) bool {
 	return true
 }
 
-func apply(tx *kv.Txn, c *basket.Clause, conditional bool, result *basket.Result) (ok bool) {
-	var old table.Entry
-	w := tx.On(kv.Blind)
-	if conditional {
-		w = tx.On(kv.Conditional)
-	} else if c.Verb == basket.Persist {
-		w = tx.On(kv.Retiming)
+// termsOf returns those of the last of some clauses. A claim that an earlier one has taken is the request's own.
+func termsOf(clauses []basket.Clause, conditional bool) kv.Terms {
+	c := &clauses[len(clauses)-1]
+	for i := 0; i < len(clauses)-1 && !conditional && c.Verb.Writes() && c.Verb != basket.Take; i++ {
+		conditional = clauses[i].Verb == basket.Take && bytes.Equal(clauses[i].Key, c.Key)
 	}
+	switch {
+	case conditional:
+		return kv.Conditional
+	case c.Verb == basket.Persist:
+		return kv.Retiming
+	}
+	return kv.Blind
+}
+
+func apply(tx *kv.Txn, c *basket.Clause, terms kv.Terms, result *basket.Result) (ok bool) {
+	var old table.Entry
+	w := tx.On(terms)
 	switch c.Verb {
 	case basket.IfVersion, basket.IfEqual:
 		return true

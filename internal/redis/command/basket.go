@@ -21,7 +21,7 @@ func casDo(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	}
 	result := participant.Do(tx, r)
 	if result.Error != "" {
-		out.Error(&wire.Error{Code: wire.Err, Text: result.Error})
+		out.Error(wire.Refusal(result.Error))
 		return nil
 	}
 	writeNumbers(out, result.Numbers()...)

@@ -31,7 +31,8 @@ func casSet(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 		return nil
 	}
 	for i := 0; i < len(triples); i += 3 {
-		tx.Set(triples[i], triples[i+2], expiry)
+		tx.On(kv.Conditional).Set(triples[i], triples[i+2], expiry)
+		tx.Guard(triples[i])
 	}
 	out.Int(int64(tx.Version()))
 	return nil
@@ -46,7 +47,7 @@ func casDel(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 		return err
 	}
 	for i := 1; match && i < len(args); i += 2 {
-		tx.Delete(args[i])
+		tx.On(kv.Conditional).Delete(args[i])
 	}
 	out.Flag(match)
 	return nil

@@ -299,7 +299,7 @@ func errorOf(err error) *wire.Error {
 	if err == nil {
 		return nil
 	}
-	return &wire.Error{Code: wire.Err, Text: err.Error()}
+	return wire.Refusal(err.Error())
 }
 
 // CopyFrom makes c a copy of a call whose arguments are about to be overwritten. It reuses

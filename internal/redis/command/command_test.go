@@ -161,7 +161,7 @@ var scripts = map[string]string{
 	"without the time of day": `
 		SET d 1 EXAT 1600 => +OK
 		time 0s
-		CAS.SET a 0 ann PX 100 => :2
+		SET a ann NX PX 100 => +OK
 		PEXPIRE a 200 GT => :1
 		PEXPIRE a 300 LT => :0
 		GETEX a PX 150 => ann

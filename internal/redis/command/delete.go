@@ -42,4 +42,6 @@ func delex(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	return nil
 }
 
-func (c condition) delete(tx *kv.Txn, key []byte) bool { return c.holds(tx.Get(key)) && tx.Delete(key) }
+func (c condition) delete(tx *kv.Txn, key []byte) bool {
+	return c.holds(tx.Get(key)) && tx.On(c.terms()).Delete(key)
+}

@@ -65,11 +65,11 @@ func (l lifetime) end(tx *kv.Txn, name, amount []byte, positive bool) (table.Tim
 
 // put sets a key, or deletes it if its time has already come. Stored, it could come back to
 // life under a leader whose clock is a little behind.
-func put(tx *kv.Txn, key, value []byte, expiry table.Timer) {
+func put(tx *kv.Txn, terms kv.Terms, key, value []byte, expiry table.Timer) {
 	if expiry != 0 && tx.Left(expiry) <= 0 {
-		tx.Delete(key)
+		tx.On(terms).Delete(key)
 	} else {
-		tx.Set(key, value, expiry)
+		tx.On(terms).Set(key, value, expiry)
 	}
 }
 
@@ -137,6 +137,13 @@ func (o expireOptions) allow(tx *kv.Txn, old, next table.Timer) bool {
 	return !o.nx && (!o.gt || tx.Compare(next, old) > 0) && (!o.lt || tx.Compare(next, old) < 0)
 }
 
+func (o expireOptions) terms() kv.Terms {
+	if o.xx {
+		return kv.Retiming
+	}
+	return kv.Blind
+}
+
 func expire(life lifetime) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 		o, err := parseExpireOptions(args[3:])
@@ -149,7 +156,7 @@ func expire(life lifetime) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 		}
 		e, ok := tx.Get(args[1])
 		if ok = ok && o.allow(tx, e.Expiry, end); ok {
-			put(tx, args[1], e.Value, end)
+			put(tx, o.terms(), args[1], e.Value, end)
 		}
 		out.Flag(ok)
 		return nil
@@ -159,7 +166,7 @@ func expire(life lifetime) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 func persist(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	e, _ := tx.Get(args[1])
 	if e.Expiry != 0 {
-		tx.Set(args[1], e.Value, 0)
+		tx.On(kv.Retiming).Set(args[1], e.Value, 0)
 	}
 	out.Flag(e.Expiry != 0)
 	return nil

@@ -120,7 +120,7 @@ func TestNamedRequestsAndPools(t *testing.T) {
 			PTTL b => :-1
 			PTTL c => :70
 			CAS.DO r3 DEL a PERSIST d IFEQ a 0 => :0 :2
-			CAS.DO r4 DEL a PEXPIRE a 5 => :0 :2
+			CAS.DO r4 IFEQ a 4 DEL a PEXPIRE a 5 => :0 :3
 			MGET a b c => 4 2 3`,
 		"pools": `
 			POOL.TAKE p a 1 => _
@@ -140,23 +140,24 @@ func TestNamedRequestsAndPools(t *testing.T) {
 			POOL.GET p => :5 :2 :2
 			wait 100.05ms
 			POOL.GET p => :5 :0 :2
-			CAS.DO r3 DEL b TAKE p b 5
+			CAS.DO r3 IFEQ b 2 DEL b TAKE p b 5
 			POOL.SET p 1
 			POOL.GET p => :1 :0 :5
 			DEL p => -ERR the pool has claims
-			DEL b p => :2`,
+			DELIFEQ b 5 => :1
+			DEL p => :1`,
 		"a pool that OF made ends with its last claim": `
 			POOL.TAKE p a 7 OF 6 => _
 			EXISTS p => :0
 			POOL.TAKE p a 2 OF 6 PX 100 => :1 :4
 			POOL.TAKE p b 2 PX 900 OF 6 => :2 :2
-			DEL b
+			CAS.DEL b 2 => :1
 			EXISTS p => :1
 			wait 100.05ms
 			EXISTS p => :0
 			POOL.TAKE p a 1 OF 3
-			CAS.DO r DEL a TAKE p b 5 OF 6 => -ERR the pool exists with another
-			GETDEL a => 1
+			CAS.DO r IFEQ a 1 DEL a TAKE p b 5 OF 6 => -ERR the pool exists with another
+			DELIFEQ a 1 => :1
 			EXISTS p => :0`,
 	} {
 		t.Run(name, func(t *testing.T) { newLeader(t).expect(script) })
@@ -172,7 +173,7 @@ func TestNoCommandDamagesAReplyOrAPool(t *testing.T) {
 	before := l.Keys.Digest()
 	try := func(key, lines string) {
 		for line := range strings.SplitSeq(strings.ReplaceAll(lines, "@", key), ",") {
-			if reply := l.say(line); !strings.HasPrefix(reply, "-ERR") {
+			if reply := l.say(line); !strings.HasPrefix(reply, "-ERR") && (key != "claim" || !strings.HasPrefix(reply, "-GUARDED")) {
 				t.Errorf("%s: %s", line, reply)
 			}
 			l.answer(&Transaction{Calls: []Call{*callOf(fields(line))}}, true)
@@ -192,6 +193,7 @@ func TestNoCommandDamagesAReplyOrAPool(t *testing.T) {
 	for _, key := range []string{"reply", "pool"} {
 		try(key, "DEL plain @, UNLINK @, GETDEL @, PEXPIRE @ 5, PEXPIRE @ 0, GETEX @ PX 5, BITOP NOT @ absent, POOL.TAKE other @ 1 OF 5")
 	}
+	try("claim", "SET @ 1 IFEQ 2, CAS.SET @ 3 1, SET @ 2 IFEQ 2 EXAT 5000, EXPIREAT @ 5000 XX")
 	try("reply", "PERSIST @, POOL.SET @ 1, CAS.DEL @ 1, CAS.SET @ 1 x")
 }
 

@@ -124,7 +124,7 @@ func replyToSave(tx *kv.Txn, call *Call, run func(*Call, *wire.Output) *wire.Err
 	reply := wire.Output{RESP3: true}
 	switch err := run(call, &reply); {
 	case err == nil:
-	case err != ErrWork && (err.Code == wire.Err || err.Code == wire.Custom) && !call.isMalformed():
+	case err != ErrWork && (err.Code == wire.Err || err.Code == wire.Guarded || err.Code == wire.Custom) && !call.isMalformed():
 		reply.Error(err)
 	default:
 		return nil, err

@@ -24,9 +24,9 @@ func TestAPoolsSumsAreThoseOfItsLiveClaims(t *testing.T) {
 			case n < 63:
 				l.say(fmt.Sprint("PERSIST ", claim))
 			case n < 75:
-				l.say(fmt.Sprint("PEXPIRE ", claim, life))
+				l.say(fmt.Sprintf("SET %d %d IFEQ %[2]d PX %d", claim, 1+claim%3, life))
 			case n < 85:
-				l.say(fmt.Sprint("DEL ", claim))
+				l.say(fmt.Sprint("DELIFEQ ", claim, 1+claim%3))
 			case n == 85:
 				l.sweep()
 			case n == 86:
@@ -38,7 +38,7 @@ func TestAPoolsSumsAreThoseOfItsLiveClaims(t *testing.T) {
 			}
 		}
 		for claim := range claims {
-			l.say(fmt.Sprint("PEXPIRE ", claim, 1))
+			l.say(fmt.Sprintf("SET %d %d IFEQ %[2]d PX 1", claim, 1+claim%3))
 		}
 		l.wait(time.Second)
 		if l.sweep(); l.Keys.Len() != 1 {
@@ -102,7 +102,7 @@ func (l *leader) sell(claim int) (changes int) {
 	return changes + len(l.commit(func(tx *kv.Txn) {
 		key := strconv.AppendInt(nil, int64(claim-1000), 10)
 		if claim%10 < 9 {
-			tx.Delete(key)
+			tx.On(kv.Conditional).Delete(key)
 		}
 	}).Changes())
 }
@@ -143,7 +143,7 @@ func BenchmarkTake(b *testing.B) {
 func TestAWatchOfAPoolSeesEveryChangeOfItsSums(t *testing.T) {
 	l := newLeader(t)
 	l.say("POOL.SET p 9")
-	for _, change := range []string{"GET p", "POOL.TAKE p a 1 PX 5", "PERSIST a", "PEXPIRE a 5", "wait 1s"} {
+	for _, change := range []string{"GET p", "POOL.TAKE p a 1 PX 5", "PERSIST a", "SET a 1 IFEQ 1 PX 5", "wait 1s"} {
 		before := l.say("TUTTI.STAMP p")
 		if l.expect(change); (l.say("TUTTI.STAMP p") == before) != (change == "GET p") {
 			t.Errorf("the stamp is wrong after %s", change)

@@ -42,6 +42,14 @@ func (c condition) holds(e table.Entry, present bool) bool {
 	return true
 }
 
+// terms returns those of a write whose condition holds. Only IFEQ names what the write replaces.
+func (c condition) terms() kv.Terms {
+	if c.test == ifEqual {
+		return kv.Conditional
+	}
+	return kv.Blind
+}
+
 // options are what may follow the values in SET, and in its relatives.
 type options struct {
 	condition
@@ -110,9 +118,9 @@ func (o *options) store(tx *kv.Txn, name []byte, pairs Args) (stored bool, err *
 	for i := 0; i < len(pairs); i += 2 {
 		if o.lifetime == asBefore {
 			old, _ := tx.Get(pairs[i])
-			tx.Replace(pairs[i], pairs[i+1], old)
+			tx.On(o.terms()).Replace(pairs[i], pairs[i+1], old)
 		} else {
-			put(tx, pairs[i], pairs[i+1], expiry)
+			put(tx, o.terms(), pairs[i], pairs[i+1], expiry)
 		}
 	}
 	return true, nil
@@ -145,7 +153,7 @@ func setex(life lifetime) func(*kv.Txn, Args, *wire.Output) *wire.Error {
 	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 		expiry, err := life.expiry(tx, args[0], args[2])
 		if err == nil {
-			put(tx, args[1], args[3], expiry)
+			put(tx, kv.Blind, args[1], args[3], expiry)
 			out.OK()
 		}
 		return err

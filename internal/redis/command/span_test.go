@@ -282,11 +282,12 @@ func (m *market) open(n int) {
 	line := fmt.Sprint("CAS.DO r", n)
 	for range 1 + m.IntN(4) {
 		line += " " + m.pick("IFVER $k 0,IFEQ $k $v,SET $k $v,SET $k $v,DEL $k,TAKE $p $c $v OF 4,TAKE $p $c $v OF 4 PX 99999,"+
-			"DEL $c,PERSIST $c,PEXPIRE $c 99999,IFEQ $c $v,IFEQ $p 4,IFVER $p 0,DEL $c TAKE $p $c $v OF 4")
+			"DEL $c,PERSIST $c,PEXPIRE $c 99999,IFEQ $c $v,IFEQ $p 4,IFVER $p 0,DEL $c TAKE $p $c $v OF 4,"+
+			"IFEQ $k $v SET $k 1,IFEQ $k $v SET $k 2,IFEQ $k $v DEL $k,IFEQ $c $v DEL $c,IFEQ $c $v PEXPIRE $c 99999,IFEQ $c $v DEL $c TAKE $p $c $v OF 4")
 	}
 	switch n := m.IntN(12); {
 	case n == 0:
-		line = m.fill(fmt.Sprint("CAS.DO s", m.Int(), " DEL $c DEL $p"))
+		line = m.fill(fmt.Sprint("CAS.DO s", m.Int(), " IFEQ $c $v DEL $c DEL $p"))
 	case n <= 2:
 		line = allSeats
 	case n <= 4 && len(m.live) > 0:
@@ -371,6 +372,7 @@ func TestRequestsAcrossSlotsTakeEffectWholeAtTheirDecisions(t *testing.T) {
 				m.messages = slices.Replace(m.messages, i, i+min(m.IntN(8), 1), m.deliver(m.messages[i])...)
 			case event < 80:
 				m.compare(m.leader, m.pick("GET $k,SET $k $v,SET $k $v,DEL $k,GET $c,DEL $c,PERSIST $c,GET $p,DEL $p,"+
+					"SET $k 1 IFEQ $v,DELIFEQ $k $v,DELIFEQ $k $v,DELIFEQ $c $v,"+
 					"POOL.GET $p,POOL.SET $p 4,POOL.TAKE $p $c $v,POOL.TAKE $p $c $v OF 4 PX 99999"))
 			default:
 				m.step(m.live[m.IntN(len(m.live))])

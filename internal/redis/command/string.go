@@ -143,7 +143,7 @@ func getex(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	}
 	clearsTimer := persists && e.Expiry != 0
 	if expiry != 0 || clearsTimer {
-		put(tx, args[1], e.Value, expiry)
+		put(tx, kv.Blind, args[1], e.Value, expiry)
 	}
 	out.Value(e.Value)
 	return nil

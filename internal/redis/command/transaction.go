@@ -116,6 +116,7 @@ func (t *Transaction) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 	start := out.Mark()
 	out.Array(len(t.Calls))
 	for i := range t.Calls {
+		reply := out.Mark()
 		err := t.Calls[i].Exec(tx, out)
 		if err == ErrWork {
 			// Redis has no such limit, so no client expects this to stop only some of its commands.
@@ -123,9 +124,23 @@ func (t *Transaction) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 			out.Rewind(start)
 			return err
 		}
-		if err != nil {
-			out.Error(err)
+		if refusal := EndQueued(out, reply, err); refusal != nil {
+			tx.RollBack(kv.Savepoint{})
+			out.Rewind(start)
+			return refusal
 		}
+	}
+	return nil
+}
+
+// EndQueued writes the error, if any, of a transaction's call whose reply begins at a mark. If that reply is GUARDED, saved
+// or not, it returns it, and the whole transaction must be undone. Otherwise a refund could be counted without its seat being freed.
+func EndQueued(out *wire.Output, reply wire.Mark, err *wire.Error) *wire.Error {
+	if err != nil {
+		out.Error(err)
+	}
+	if refusal := out.ErrorSince(reply); refusal != nil && refusal.Code == wire.Guarded {
+		return refusal
 	}
 	return nil
 }

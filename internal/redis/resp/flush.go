@@ -11,20 +11,20 @@ import (
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// FLUSHALL and FLUSHDB are for applications' tests. They are made of ordinary deletes, a page of keys at a time.
+// FLUSHALL and FLUSHDB are for applications' tests. They delete a page of keys at a time, guarded ones too.
 const (
 	keysPerFlush  = 128
 	flushesAtOnce = 512
 )
 
-var errNoFlush = wire.Errorf(wire.Err, "FLUSHALL and FLUSHDB work only on a cluster that `tutti dev` has started; elsewhere, find keys with SCAN and delete them with DEL")
+var errNoFlush = wire.Errorf(wire.Err, "FLUSHALL and FLUSHDB work only on a cluster that `tutti dev` has started; elsewhere, find keys with SCAN, and delete them with CAS.GET and CAS.DEL")
 
 // flush deletes some keys of one ensemble, from a cursor as in SCAN.
 type flush uint64
 
 // run returns the place in the ensemble at which to go on, or zero at its end.
 func (f flush) run(tx *kv.Txn) (next int) {
-	next, _ = tx.Scan(int(f%wire.ScanPlaces), keysPerFlush, func(e table.Entry) { tx.Delete(e.Key) })
+	next, _ = tx.Scan(int(f%wire.ScanPlaces), keysPerFlush, func(e table.Entry) { tx.On(kv.Conditional).Delete(e.Key) })
 	_ = tx.TakeRefusal() // Saved replies stay, and so does a pool until its claims have gone.
 	return next
 }

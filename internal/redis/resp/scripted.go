@@ -571,6 +571,7 @@ func (s *scripted) runQueued(session *script.Session, out *wire.Output) *wire.Er
 			}
 		}
 		var err *wire.Error
+		reply := out.Mark()
 		if call := &calls[i]; call.HasScript() {
 			err = s.programs[i].run(session, call, out)
 		} else {
@@ -579,8 +580,11 @@ func (s *scripted) runQueued(session *script.Session, out *wire.Output) *wire.Er
 		if deniesRun(err) {
 			return err
 		}
-		if err != nil {
-			out.Error(err)
+		if refusal := command.EndQueued(out, reply, err); refusal != nil {
+			if session.Draft != nil { // Even a script without keys may choose that word.
+				session.Draft.RollBack(kv.Savepoint{})
+			}
+			return refusal
 		}
 	}
 	err := session.CheckWrite()

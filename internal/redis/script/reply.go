@@ -153,10 +153,8 @@ func oneLine(text string) string {
 // whole text for a word in capitals. lab/clients checks the phrases against redis-py's own table.
 var reservedStart, reservedWord = func() (start, word *regexp.Regexp) {
 	words := []string{"ASK", "BUSY", "LOADING", "MASTERDOWN", "MISCONF", "NOREPLICAS", "READONLY", "REDIRECT", "UNBLOCKED", wire.NotApplied}
-	for code := range wire.Codes {
-		if code != wire.Err && code != wire.Custom {
-			words = append(words, code.String())
-		}
+	for code := wire.Err + 1; code < wire.Guarded; code++ {
+		words = append(words, code.String())
 	}
 	anyWord := strings.Join(words, "|")
 	phrases := "max number of clients|invalid password|unknown command|protocol error|connection is closed|" +

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // Code is the first word of an error reply, by which clients decide what to do next.
@@ -33,6 +34,11 @@ const (
 	NoWatch
 	// NotGateway is a node's answer to a Redis client.
 	NotGateway
+	// Guarded, Cancelled and Lost are answers, which a request may have saved. No library acts on them, so scripts may use the words.
+	// Lost says that this copy of a request did nothing, and that nobody can tell what an earlier one did.
+	Guarded
+	Cancelled
+	Lost
 	// Custom is for an error that a script has worded. Its text includes its first word.
 	Custom
 	// Codes is the number of codes.
@@ -41,7 +47,8 @@ const (
 
 var codeNames = [Codes]string{
 	"ERR", "MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "CROSSSLOT", "NOAUTH", "NOPERM",
-	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG", "NOSCRIPT", "NOWATCH", "NOTGATEWAY", "CUSTOM",
+	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG", "NOSCRIPT", "NOWATCH", "NOTGATEWAY",
+	"GUARDED", "CANCELLED", "LOST", "CUSTOM",
 }
 
 // NotApplied is the word in which TryAgain and ClusterDown are put to a stock client.
@@ -62,6 +69,16 @@ type Error struct {
 // Errorf returns an error reply.
 func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{code, fmt.Sprintf(format, args...)}
+}
+
+// Refusal returns the error for a reason that a transaction has given. That may begin with Guarded, Cancelled or Lost.
+func Refusal(reason string) *Error {
+	for code := Guarded; code <= Lost; code++ {
+		if text, found := strings.CutPrefix(reason, code.String()+" "); found {
+			return &Error{code, text}
+		}
+	}
+	return &Error{Err, reason}
 }
 
 func (e *Error) String() string {

@@ -40,6 +40,9 @@ func (o *Output) Since(m Mark) (copied, shared int) {
 	return len(o.bytes) - m.bytes, o.sharedBytes - m.sharedBytes
 }
 
+// ErrorSince returns what ParseError makes of the one reply that has been written after m.
+func (o *Output) ErrorSince(m Mark) *Error { return ParseError(o.bytes[m.bytes:]) }
+
 // Rewind drops everything after m.
 func (o *Output) Rewind(m Mark) {
 	clear(o.shared[m.shared:])

@@ -1,0 +1,23 @@
+package main
+
+// Guarded keys.
+var guardBugs = []mutant{
+	{"guard-not-enforced", "a blind write changes a guarded key",
+		[]edit{{"protocol/kv", "case old.Guarded && w.terms < Conditional:", "case false:"}}},
+	{"guard-not-on-claims", "a blind write deletes a claim, or gives a sold one a timer",
+		[]edit{{"protocol/kv", "case w.terms < Retiming:", "case false:"}}},
+	{"guard-dropped-by-ifeq", "a key is no longer guarded after SET with IFEQ",
+		[]edit{{"protocol/kv", "e.Guarded = !e.Deletes()", ""}}},
+	{"guard-not-set-across-slots", "a basket across slots leaves its keys unguarded",
+		[]edit{{"protocol/basket", "p.Terms.Guards)", "false)"}}},
+	{"guard-passed-across-slots", "every request across slots counts as conditional",
+		[]edit{{"protocol/basket", "p.Terms.Conditional)", "true)"}}},
+	{"guard-lost-in-marks", "the guard is not encoded, so marks, repairs and backups lose it",
+		[]edit{{"protocol/table", "codec.AppendUint(b, e.versionAndFlags())", "codec.AppendUint(b, e.versionAndFlags()&^guardedBit)"}}},
+	{"command-script-passes-guard", "a script overwrites a key that has become guarded since it ran",
+		[]edit{{"protocol/kv", "if _, found := tx.protected(key); found { return false }", "if e, _ := tx.protected(key); e.Kind != table.Plain { return false }"}}},
+	{"guard-stops-only-its-command", "the rest of a transaction applies although one of its commands got GUARDED",
+		[]edit{{"redis/command", "refusal != nil && refusal.Code == wire.Guarded", "false"}}},
+	{"command-any-check-passes-guard", "a basket counts as conditional for checking a key that it does not write",
+		[]edit{{"protocol/basket", "found && clauses[i].Verb.Writes()", "found"}}},
+}

@@ -65,6 +65,7 @@ Every flag is also an environment variable, unless its help says otherwise:
 		backupCommand(),
 		restoreCommand(),
 		openCommand(),
+		guardCommand(),
 		benchCommand(),
 		certsCommand(),
 		kubernetesCommand(),

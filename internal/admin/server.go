@@ -149,6 +149,7 @@ func (s *Server) Handler() http.Handler {
 	handle("POST "+cutPath, auth.Read, rpc.Within(s.cluster, rpc.Get(s.makeCut)))
 	handle("POST "+keepCutPath, auth.Read, rpc.Within(s.cluster, rpc.Post(s.pins.keep)))
 	handle("POST "+dropCutPath, auth.Read, rpc.Within(s.cluster, rpc.Post(s.pins.drop)))
+	handle("POST "+guardPath, auth.Admin, rpc.Within(s.cluster, rpc.Post(s.guardPage)))
 	mux.Handle("POST "+importPath, s.require(auth.Admin, rpc.Within(s.cluster, rpc.Rationed(rpc.Post(s.importEntries)))))
 	handle("GET /{$}", auth.Read, console.Handler())
 	handle("GET /console/", auth.Read, console.Handler())

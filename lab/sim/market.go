@@ -10,6 +10,8 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/history"
 	"github.com/brightgate/tutti/lab/workload"
@@ -81,6 +83,9 @@ func (m *market) admit() {
 	if w.chance(0.3) {
 		w.every(w.storm/4, m.crowd)
 	}
+	if w.chance(0.3) {
+		w.every(w.storm/4, m.guard)
+	}
 	odds := pick(w.rand, 0, 0.01, 0.05)
 	for range pick(w.rand, 2, 4, 6) {
 		c := m.newCaller()
@@ -115,6 +120,24 @@ func (m *market) crowd() {
 			} else if w.chance(0.2) {
 				m.record(c, workload.Sums(from.Pool), timeout, func(*history.Op) {})
 			}
+		})
+	}
+}
+
+// guard does what `tutti guard` does, to the first page of each ensemble. The history must show nothing of that.
+func (m *market) guard() {
+	w := m.w
+	for _, l := range w.ledgers[1:] {
+		n, page := w.leader(l.id), &kv.GuardPage{Prefix: []byte(m.Name + "{")}
+		if n == nil || !m.open {
+			continue
+		}
+		n.later(0, func() {
+			n.takeOn(l.id, &kv.Request{Op: page, Pass: replaying, Finish: func(outcome kv.Outcome, _ quorum.NodeID) {
+				if outcome == kv.Done && page.Guarded > 0 {
+					w.reach("earlier sale guarded")
+				}
+			}})
 		})
 	}
 }

@@ -70,3 +70,56 @@ func (tx *Txn) Guard(key []byte) {
 
 // isUnguarded reports whether e is a client's string that a blind write may change.
 func isUnguarded(e table.Entry) bool { return !e.Deletes() && !isProtected(&e) }
+
+// GuardPage is the Op that guards one page of the keys with a prefix. It changes no value, timer or version, so no client can
+// tell, and it waits for no mark. A request that has marked a key was under way before, and so counts as the earlier of the two.
+type GuardPage struct {
+	Prefix []byte
+	// Cursor is that of table.Scan.
+	Cursor int
+	GuardProgress
+}
+
+// GuardProgress is the result of a GuardPage.
+type GuardProgress struct {
+	// Next is the cursor of the next page, unless Done. It is the same one if its keys were too large for one write.
+	Next int
+	Done bool
+	// Guarded counts the keys that had no guard before.
+	Guarded int
+}
+
+// Run implements Op.
+func (g *GuardPage) Run(tx *Txn) {
+	const keysPerPage, bytesPerWrite = 256, 256 << 10
+	tx.depends, g.Guarded = tx.basis.Next-1, 0
+	size, overflows := 0, false
+	g.Next = tx.basis.Keys.Scan(g.Cursor, keysPerPage, func(e table.Entry) {
+		if !bytes.HasPrefix(e.Key, g.Prefix) || table.IsReserved(e.Key) || tx.basis.Horizon.Ends(e) {
+			return
+		}
+		if e, changed := withGuard(e); changed && size < bytesPerWrite {
+			tx.change(e)
+			size, g.Guarded = size+len(e.Key)+len(e.Value), g.Guarded+1
+		} else if changed {
+			overflows = true
+		}
+	})
+	if g.Done = g.Next == 0 && !overflows; overflows {
+		g.Next = g.Cursor
+	}
+}
+
+// withGuard returns a stored entry with a guard on whatever string its key holds or may come to hold, or false if that needs no change.
+func withGuard(e table.Entry) (_ table.Entry, changed bool) {
+	if !e.IsMark() {
+		changed = isUnguarded(e)
+		e.Guarded = e.Guarded || changed
+		return e, changed
+	}
+	m := table.ReadMark(e)
+	var base, intent bool
+	m.Base, base = withGuard(m.Base)
+	m.Intent, intent = withGuard(m.Intent)
+	return m.Entry(e.Version), base || intent
+}

@@ -1,11 +1,15 @@
 package command
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -167,4 +171,53 @@ func TestADraftDoesNotOverwriteWhatHasSinceBeenSold(t *testing.T) {
 	l.say("CAS.SET a 0 sold")
 	l.commit(func(tx *kv.Txn) { draft.ApplyTo(tx) })
 	l.expect("GET a => sold")
+}
+
+// guard does what `tutti guard` does, and returns how many keys were new to it.
+func (l *leader) guard(prefix string) (guarded int) {
+	for page := (kv.GuardPage{Prefix: []byte(prefix)}); !page.Done; guarded += page.Guarded {
+		page.Cursor = page.Next
+		if tx := l.commit(page.Run); tx.Blocked() || tx.Work() > 2*table.MaxValueBytes {
+			l.t.Fatalf("a page waits, or writes %d bytes", tx.Work())
+		}
+	}
+	return guarded
+}
+
+func TestGuardingEarlierSalesChangesNothingElse(t *testing.T) {
+	l := newLeader(t)
+	const seats, large = 1000, 20
+	for i := range seats {
+		l.say(fmt.Sprintf("SET s%d %s", i, strings.Repeat("x", max(1, (large-i)*50_000))))
+	}
+	l.expect("SET sheld ann PX 900\nSET lock me\nPOOL.TAKE spool sclaim 1 OF 5\nONCE sreply GET lock")
+	const look = "CAS.GET s999 sheld lock spool sclaim sreply"
+	before := l.say(look)
+	if first, second := l.guard("s"), l.guard("s"); first != seats+1 || second != 0 {
+		t.Errorf("it guards %d keys, and then %d", first, second)
+	}
+	for i := range seats {
+		l.expect(fmt.Sprintf("DEL s%d => -GUARDED", i))
+	}
+	l.expect(look + " => " + before + "\nPTTL sheld => :900\nDEL lock => :1\nPERSIST sheld => -GUARDED\nwait 901ms\nGET sheld => _")
+}
+
+func TestGuardingReachesMarkedKeysHoweverTheirRequestsEnd(t *testing.T) {
+	for _, commits := range []bool{true, false} {
+		l := newLeader(t)
+		l.expect("MSET sa sold sb sold")
+		requests := []*spanning{l.begin("MSET sa other sc other", 1), l.begin("CAS.DO r IFEQ sb sold SET d x", 2)}
+		for _, s := range requests {
+			l.upTo(basket.DecideCommand, s)
+		}
+		l.guard("s")
+		for _, s := range requests {
+			if commits {
+				l.upTo("", s)
+			}
+		}
+		l.wait(time.Minute)
+		l.settle()
+		l.expect("DEL sa => -GUARDED\nDEL sb => -GUARDED\nDEL sc => " + map[bool]string{true: "-GUARDED", false: ":0"}[commits])
+	}
 }

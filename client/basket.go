@@ -2,14 +2,18 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // Request names a write, so that sending it again does no harm. Its reply is saved under Key, which must be fresh, for
 // Keep, or for two minutes if that is zero. Until then the same write gets the same reply and changes nothing. So the client
-// sends it again if its outcome is unknown, and after ErrUnknown or ErrCancelled the caller may do the same.
+// sends it again if its outcome is unknown, and after ErrUnknown or ErrCancelled the caller may do the same, or cancel it.
 type Request struct {
 	Key  string
 	Keep time.Duration
@@ -88,18 +92,47 @@ func (f FailedClause) Error() string { return fmt.Sprintf("clause %d failed", in
 // Submit applies a basket, and returns a version for each clause that writes, which is zero for Delete. If a clause fails,
 // it changes nothing, and its error wraps ErrRefused and a FailedClause.
 func (c *Client) Submit(ctx context.Context, r Request, b *Basket) ([]Version, error) {
-	reply, err := numbers(c.Do(ctx, append(r.start("CAS.DO"), b.words...)...))
+	return versions(numbers(c.Do(ctx, append(r.start("CAS.DO"), b.words...)...)))
+}
+
+// Cancel settles a request that Once has sent, or that any other client has. If that has run, it returns what Once would, but
+// []any{nil} for a null. Otherwise it sees to it that no copy applies within Keep from now, and its error wraps ErrNotApplied
+// and ErrRequestCancelled. That proves nothing once the request's own Keep has ended, and its reply with it.
+//
+// The error's Outcome is that of the request. So it is ErrUnknown if the cancel itself has failed, which may be repeated.
+func (c *Client) Cancel(ctx context.Context, r Request) (any, error) {
+	if r.Keep < 0 || r.Keep > basket.MaxKeep {
+		return nil, failure(ErrUnknown, fmt.Errorf("a request is kept for at most %v, and not for %v", basket.MaxKeep, r.Keep))
+	}
+	reply, err := c.Do(ctx, r.start("CAS.CANCEL")...)
+	answer, fromNode := errors.AsType[ServerError](err)
+	switch {
+	case err == nil && reply == nil:
+		return nil, failure(ErrNotApplied, ErrRequestCancelled)
+	case errors.Is(err, ErrNotApplied) && (!fromNode || answer.verdict() != wire.Answered):
+		return nil, fmt.Errorf("%w: the request could not be cancelled: %v", ErrUnknown, err)
+	}
+	return reply, err
+}
+
+// CancelBasket is Cancel for a request that Submit has sent, and returns what that would.
+func (c *Client) CancelBasket(ctx context.Context, r Request) ([]Version, error) {
+	return versions(numbers(c.Cancel(ctx, r)))
+}
+
+// versions reads the reply to a basket.
+func versions(reply []int64, err error) ([]Version, error) {
 	switch {
 	case err != nil:
 		return nil, err
 	case reply[0] == 0:
 		return nil, failure(ErrRefused, FailedClause(reply[len(reply)-1]))
 	}
-	versions := make([]Version, len(reply)-1)
-	for i := range versions {
-		versions[i] = Version(reply[1+i])
+	all := make([]Version, len(reply)-1)
+	for i := range all {
+		all[i] = Version(reply[1+i])
 	}
-	return versions, nil
+	return all, nil
 }
 
 // numbers returns a reply that is an array of at least one, or ErrRefused for a null.

@@ -26,8 +26,8 @@ type named struct {
 // recognize follows the last argument of a command, and prepares those that get more than a single try in a single slot.
 // It leaves the errors in malformed ones to the node.
 func (c *Call) recognize(command string) {
-	isOnce := strings.EqualFold(command, "ONCE")
-	if c.pinned != nil || !isOnce && !strings.EqualFold(command, "CAS.DO") && (c.argc < 3 || basket.SeveralNamed(command) == 0) {
+	isOnce, isCancel := strings.EqualFold(command, "ONCE"), strings.EqualFold(command, "CAS.CANCEL")
+	if c.pinned != nil || !isOnce && !isCancel && !strings.EqualFold(command, "CAS.DO") && (c.argc < 3 || basket.SeveralNamed(command) == 0) {
 		return
 	}
 	args, p := make([][]byte, c.argc), parser{rest: c.request}
@@ -36,6 +36,9 @@ func (c *Call) recognize(command string) {
 	}
 	if isOnce {
 		name, _, _ := basket.ParseName(args)
+		c.named = &named{doubt: admission.RetryState{Keep: name.Keep}}
+	} else if isCancel {
+		name, _ := basket.ParseCancel(args)
 		c.named = &named{doubt: admission.RetryState{Keep: name.Keep}}
 	} else if request, several, err := basket.ParseAny(args); err == nil && request.Spans() {
 		// Steps go on after the call is done, so it gives its arguments away.
@@ -47,6 +50,9 @@ func (c *Call) recognize(command string) {
 
 // resend reports whether a call that has failed is being sent again. If not, it returns the call's error.
 func (n *named) resend(call *Call, err error) (bool, error) {
+	if reply, ok := errors.AsType[ServerError](err); ok && reply.Is(ErrLost) {
+		return false, failure(ErrUnknown, reply) // Another copy would tell no more.
+	}
 	if n.client == nil {
 		return false, err
 	}

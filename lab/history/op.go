@@ -40,6 +40,8 @@ type Op struct {
 	// request, all within its KEEP. Reply is the whole answer to one of those, in any form.
 	Request string `json:"request,omitempty"`
 	Reply   string `json:"reply,omitempty"`
+	// Cancelled is set if the answer to such a send, or to a CAS.CANCEL in its place, said that none has applied or ever will.
+	Cancelled bool `json:"cancelled,omitempty"`
 	// Error is the failure as the client saw it, for people.
 	Error string `json:"error,omitempty"`
 }

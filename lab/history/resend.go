@@ -24,7 +24,15 @@ func joinSends(ops []*Op) (joined []*Op, v Verdict) {
 }
 
 // join returns a request that ran no earlier than its first send that may have, and no later than its first answer.
+// If it was cancelled, it never ran.
 func join(sends []*Op, v *Verdict) *Op {
+	if i := slices.IndexFunc(sends, func(op *Op) bool { return op.Cancelled }); i >= 0 {
+		v.Checked++
+		if answered := slices.IndexFunc(sends, (*Op).Answered); answered >= 0 {
+			v.Fail("%v is cancelled, but %s went to %v", sends[i], sends[answered].Reply, sends[answered])
+		}
+		return sends[i]
+	}
 	live := slices.DeleteFunc(slices.Clone(sends), func(op *Op) bool { return op.Outcome == NotApplied })
 	if len(live) == 0 {
 		return sends[0]

@@ -25,3 +25,19 @@ var guardBugs = []mutant{
 	{"command-any-check-passes-guard", "a basket counts as conditional for checking a key that it does not write",
 		[]edit{{"protocol/basket", "found && clauses[i].Verb.Writes()", "found"}}},
 }
+
+// CAS.CANCEL, and replies that a loss of data has taken.
+var cancelBugs = []mutant{
+	{"cancel-saves-nothing", "a cancel replies null without keeping a copy that is under way from applying",
+		[]edit{{"protocol/kv", "r.save(request, nil, nil, keep)", ""}}},
+	{"cancel-overlooks-reply", "a cancel replies null although the request has applied",
+		[]edit{{"protocol/kv", "case len(body) >= len(of):", "case false:"}}},
+	{"cancel-needs-room", "a cancel is refused once its client has no room for replies",
+		[]edit{{"protocol/kv", "r.Urge(Cancelling)", ""}}},
+	{"cancel-overdraws", "cancels use room without a bound",
+		[]edit{{"protocol/kv", "r.Urge(Cancelling)", "r.Urge(Restoring)"}}},
+	{"cancel-trusts-lost-slot", "a cancel replies null although the reply may have been given up",
+		[]edit{{"protocol/kv", "if r.BeganWithin(basket.MaxKeep) {", "if r.BeganWithin(basket.MaxKeep) && false {"}}},
+	{"lost-reply-runs-again", "a request whose reply has been given up runs as a new one",
+		[]edit{{"protocol/participant", "return keep > 0 && replies.LastLoss() != 0", "return false && replies.LastLoss() != 0"}}},
+}

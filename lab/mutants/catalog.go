@@ -29,6 +29,7 @@ var catalog = slices.Concat(
 	historyBugs,
 	commandBugs,
 	guardBugs,
+	cancelBugs,
 	basketBugs,
 	marketBugs, queueBugs,
 	interpreterBugs,

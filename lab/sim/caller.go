@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -246,6 +247,8 @@ func (co *coordination) end(reply any, err error) {
 func (co *coordination) proceed(steps []basket.Step) {
 	switch result, fate, known := co.machine.Outcome(); {
 	case !known:
+	case fate == basket.Unknown && result.Error != "":
+		co.end(nil, errors.Join(client.ErrUnknown, client.ServerError(result.Error)))
 	case fate == basket.Unknown:
 		co.end(nil, client.ErrUnknown)
 	case fate != basket.Answered:

@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +12,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // Some steps of a request are taken, and then two or all three disks of its home are destroyed.
@@ -52,7 +54,7 @@ func TestAReplayIsNotAnsweredFromAReplyThatHasOutlivedItsWrites(t *testing.T) {
 		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
 		s.settle()
 		reply, err := sell("a")
-		s.require(err == client.ErrUnknown, "the replay gives %v, %v", reply, err)
+		s.require(errors.Is(err, client.ErrUnknown) && errors.Is(err, client.ErrLost), "the replay gives %v, %v", reply, err)
 		for range 2 {
 			reply, err = sell("d")
 			s.require(err == nil && reply.([]any)[0] == int64(1), "under a fresh key it gives %v, %v", reply, err)
@@ -72,7 +74,7 @@ func TestAResendUnderTheOldNameIsNotAnsweredFromAReplyThatHasOutlivedItsWrites(t
 		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
 		s.settle()
 		reply, err := s.sellOnce(old, "a", "b")
-		s.require(err == client.ErrUnknown, "the resend gives %v, %v", reply, err)
+		s.require(errors.Is(err, client.ErrUnknown) && errors.Is(err, client.ErrLost), "the resend gives %v, %v", reply, err)
 		for range 2 {
 			reply, err = s.sellOnce(old, "d", "{a}seat")
 			s.require(err == nil && reply.([]any)[0] == int64(1), "a later sale gives %v, %v", reply, err)
@@ -80,29 +82,46 @@ func TestAResendUnderTheOldNameIsNotAnsweredFromAReplyThatHasOutlivedItsWrites(t
 	})
 }
 
-// The seat's ensemble keeps no request key, so the resend looks like another fan's first try.
-func TestKnownW92AResendUnderTheNewNameIsRefusedByItsOwnSale(t *testing.T) {
+// The seat's ensemble keeps no request key, so the resend looks like another fan's first try. Neither may run for its KEEP.
+func TestAResendWhoseReplyWasGivenUpIsNotTakenForANewRequest(t *testing.T) {
 	t.Parallel()
-	var failure error
 	onStage(t, 6, 3, func(s *story, cast []*node) {
 		s.move(1, cast[3:]...)
 		s.settle()
-		sells := func() bool {
-			reply, err := s.sellOnce(kv.Pass{Named: true, Generation: s.latest.Name().Generation}, "b", "a")
-			s.require(err == nil, "the sale gives %v", err)
-			return reply.([]any)[0] == int64(1)
+		send := func(early bool, line string) string {
+			return s.ask(kv.Pass{Named: true, Generation: s.latest.Name().Generation, Early: early}, line)
 		}
-		s.require(sells(), "the seat is not sold")
+		const sale = "CAS.DO b KEEP 60000 IFVER a 0 SET a sold"
+		s.require(strings.HasPrefix(send(false, sale), "[1 "), "the seat is not sold")
 		s.await("the marks are settled", s.unmarked)
 		s.loseMost(cast[:3]...)
 		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
 		s.settle()
+		s.require(strings.HasPrefix(send(true, "CAS.DO {b}replay SET {a}1 sold"), "[1 "), "a replay is refused")
 		s.order(root.Open(s.latest.Name().Generation))
-		if !sells() {
-			failure = errors.New("the resend is told that nothing has changed, though the seat is its own")
+		resent := send(false, sale)
+		s.require(strings.HasPrefix(resent, "LOST "), "the resend gives %s", resent)
+		for _, line := range []string{"CAS.DO {b}here SET {b}1 sold", "CAS.DO {a}sound SET {b}2 sold"} {
+			s.require(strings.HasPrefix(send(false, line), "[1 "), "%s is refused, though its reply cannot have been lost without its writes", line)
+		}
+		s.require(strings.HasPrefix(send(false, "CAS.CANCEL b KEEP 1"), "LOST "), "a cancel says that the sale was not made")
+		s.require(send(false, "CAS.CANCEL {a}unsent") == "<nil>", "a cancel in a sound slot is in doubt")
+		s.pass(63 * time.Second)
+		s.require(strings.HasPrefix(send(false, "CAS.DO {b}later KEEP 60000 SET {a}2 sold"), "[1 "), "requests are refused for longer than their KEEP")
+	})
+}
+
+// ask returns the reply to a line, or its error, as text.
+func (s *story) ask(pass kv.Pass, line string) (answer string) {
+	c := &caller{w: s.world, pass: pass}
+	c.do(strings.Fields(line), time.Minute, func(reply any, err error) {
+		if answer = fmt.Sprint(reply); err != nil {
+			refusal, _ := errors.AsType[client.ServerError](err)
+			answer = cmp.Or(string(refusal), err.Error())
 		}
 	})
-	knownbug.Expect(t, "W92", failure)
+	s.await("the request is over", func() bool { return c.underWay == 0 && answer != "" })
+	return answer
 }
 
 func (s *story) sellOnce(pass kv.Pass, request, seat string) (reply any, err error) {

@@ -159,3 +159,19 @@ func barred(c Command) Command {
 
 // isGuarded reports whether a request has been refused for a guarded key.
 func isGuarded(op *history.Op) bool { return strings.Contains(op.Error, "GUARDED ") }
+
+// Cancel is CAS.CANCEL of a ONCE or a CAS.DO. It counts as one more send of that, which is answered but starts nothing.
+func Cancel(c Command) Command {
+	read := c.read
+	c.name, c.args, c.route = "CAS.CANCEL", []string{"CAS.CANCEL", c.request}, c.request
+	c.read = func(op *history.Op, reply any) bool {
+		if list, _ := reply.([]any); len(list) == 1 && list[0] == nil {
+			reply = nil
+		} else if reply == nil {
+			op.Outcome, op.Cancelled = history.NotApplied, true
+			return true
+		}
+		return read(op, reply)
+	}
+	return c
+}

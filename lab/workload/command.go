@@ -2,11 +2,14 @@ package workload
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/lab/history"
 )
@@ -44,12 +47,12 @@ func (c Command) Finish(op *history.Op, now time.Duration, reply any, err error)
 	op.End = now
 	if err != nil {
 		op.Outcome, wellFormed = c.outcomeOf(err)
-		op.Error = err.Error()
+		op.Error, op.Cancelled = err.Error(), errors.Is(err, client.ErrRequestCancelled)
 	} else if wellFormed = c.read(op, reply); !wellFormed {
 		op.Outcome, op.Error = history.Abandoned, fmt.Sprintf("%#v", reply)
 		op.Keys = slices.Clone(c.keys)
 	} else if c.request != "" {
-		op.Reply = fmt.Sprint(reply)
+		op.Reply = strings.Replace(fmt.Sprint(reply), "[<nil>]", "<nil>", 1) // CAS.CANCEL wraps a null.
 	}
 	return wellFormed
 }

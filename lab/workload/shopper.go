@@ -134,20 +134,28 @@ func (s *Shopper) some(kind string, most int) (keys []string) {
 	return keys
 }
 
-// insist sends a request that names itself until it is answered, and now and then once more.
+// insist sends a request that names itself until it is answered, and now and then once more. It may cancel it instead.
 func (s *Shopper) insist(c Command) *history.Op {
 	takes := slices.ContainsFunc(c.keys, func(a history.Access) bool { return a.Then == history.Claim })
 	op := s.Do(c)
 	began := op.Start
-	for !op.Answered() && !isGuarded(op) && op.End-began < resendWithin && (takes || !s.oneIn(8)) && s.think() {
-		op = s.Do(c)
+	isOpen := func() bool { return !op.Answered() && !op.Cancelled && !isGuarded(op) && op.End-began < resendWithin }
+	next := c
+	if s.oneIn(3) {
+		next = Cancel(c)
+	}
+	for isOpen() && (takes || !s.oneIn(8)) && s.think() {
+		op = s.Do(next)
+	}
+	if op.Cancelled && s.oneIn(2) {
+		s.Do(c)
 	}
 	if !op.Answered() || !s.oneIn(4) {
 		return op
 	}
 	if s.kept.request != "" && op.End-s.keptAt < resendWithin {
 		s.tamper(s.kept)
-		s.Do(s.kept)
+		s.Do([]Command{s.kept, Cancel(s.kept)}[s.Random.IntN(2)])
 	}
 	s.kept, s.keptAt = c, began
 	return op

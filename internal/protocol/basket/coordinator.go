@@ -2,6 +2,7 @@ package basket
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -225,7 +226,7 @@ func (r *Ruling) supersedes() bool { return r.Standing == Superseded || r.Standi
 // endAs is for a ruling that supersedes.
 func (c *Coordinator) endAs(r Ruling) {
 	if r.Standing == Outdated {
-		c.end(Unknown, Result{Error: errBeforeLoss.Error()})
+		c.end(Unknown, Result{Error: cmp.Or(r.Result.Error, WritesLost)})
 	} else {
 		c.end(Answered, r.Result)
 	}

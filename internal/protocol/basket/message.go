@@ -273,7 +273,8 @@ const (
 	Accepted
 	// Superseded means that the request has a Result already, and that this attempt will never commit.
 	Superseded
-	// Outdated is Superseded by a Result whose writes may have been lost since.
+	// Outdated means that a loss of data has left the request's fate unknown, and that this attempt will never commit.
+	// Its Result is one whose writes may be missing, or has an Error that says why there is none.
 	Outdated
 	// Aborted means that it will never commit, though another may.
 	Aborted

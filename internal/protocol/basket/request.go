@@ -124,10 +124,12 @@ var (
 	errOwnKey      = errors.New("a clause names the request's own key, which is for its reply; give the request a fresh key")
 	errPoolWritten = errors.New("a request cannot both take from a pool and write that pool's key")
 	errLongValues  = fmt.Errorf("a read across slots may return at most %d bytes; ask for fewer keys at once", MaxRoom)
-	errBeforeLoss  = errors.New("this request was applied before some of the cluster's data was given up, so its writes may be missing; " +
-		"read its keys, and put back what they lack under a fresh request key")
-	errManySlots = fmt.Errorf("a request may span at most %d slots; give more of its keys the same {tag}, or split it", MaxSlots)
+	errManySlots   = fmt.Errorf("a request may span at most %d slots; give more of its keys the same {tag}, or split it", MaxSlots)
 )
+
+// WritesLost is the error of a request whose saved Result is Outdated.
+const WritesLost = "LOST this request was applied before some of the cluster's data was given up, so its writes may be missing; " +
+	"read its keys, and put back what they lack under a fresh request key"
 
 func is(word []byte, name string) bool {
 	return string(word) == name || len(word) == len(name) && word[0]&^0x20 == name[0] && bytes.EqualFold(word, []byte(name))
@@ -144,14 +146,24 @@ func ParseNumber(word []byte) int64 {
 
 // ParseName reads the start of ONCE or CAS.DO, from the command's name on, and returns the rest.
 func ParseName(args [][]byte) (_ Name, rest [][]byte, _ error) {
-	if len(args) < 3 {
+	if len(args) < 3 || len(args) < 5 && is(args[2], "KEEP") {
 		return Name{}, nil, errEmpty
 	}
-	if !is(args[2], "KEEP") {
+	return parseName(args)
+}
+
+// ParseCancel reads a CAS.CANCEL, from the command's name on.
+func ParseCancel(args [][]byte) (Name, error) {
+	if len(args) != 2 && (len(args) != 4 || !is(args[2], "KEEP")) {
+		return Name{}, errors.New("syntax error: write CAS.CANCEL request [KEEP milliseconds]")
+	}
+	name, _, err := parseName(args)
+	return name, err
+}
+
+func parseName(args [][]byte) (_ Name, rest [][]byte, _ error) {
+	if len(args) < 4 || !is(args[2], "KEEP") {
 		return Name{args[1], DefaultKeep}, args[2:], nil
-	}
-	if len(args) < 5 {
-		return Name{}, nil, errEmpty
 	}
 	ms := ParseNumber(args[3])
 	if ms < 1 || ms > MaxKeep.Milliseconds() {

@@ -120,13 +120,13 @@ func (b budgeting) takeReplies(need room.Need) bool {
 // briefReply is the Charge that a hold pays for if its value does not grow.
 const briefReply = (table.ConfirmBytes + table.ReplyBytes) * 3 / 2
 
-// takeReserve finds room for the reply of a request that deletes a key or takes a timer away. If it ends a hold, the client's
-// share does not matter: room for the reply was counted with the hold, and to refuse it would lose the seat.
+// takeReserve finds room for the reply of a request that deletes a key or takes a timer away, and for a cancellation.
+// If it ends a hold, the client's share does not matter: room for the reply was counted with the hold, and to refuse it would lose the seat.
 // A reply that is longer than its holds have paid for is growth, and may use the margin of a full node.
 func (b budgeting) takeReserve(need room.Need, tx *kv.Txn) bool {
 	p, env := b.lead.peer, b.lead.peer.env
 	elsewhere := tx.Urgency() == kv.Closing
-	closes, endsHold, paid := elsewhere, elsewhere, int64(0)
+	closes, endsHold, paid := elsewhere || tx.Urgency() == kv.Cancelling, elsewhere, int64(0)
 	for _, change := range tx.Changes() {
 		old, _ := p.Keys.Get(change.Key)
 		closes, endsHold = closes || table.Closes(&old, &change), endsHold || table.EndsHold(&old, &change)

@@ -135,9 +135,13 @@ func (p *Peer) serving(now mono.Time) bool {
 
 func (l *leadership) basis(at Instant) kv.Basis {
 	p := l.peer
+	var led time.Duration
+	if p.View.Generation != 0 {
+		led = at.Now.Sub(l.viewSince)
+	}
 	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Deletes: &l.expiry.deletes, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
 		Committed: l.committed, Next: p.Mark.Seq + 1, Now: p.times(at), Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon,
-		Generation: p.View.Generation, Queue: l.marks.queueOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize,
+		Generation: p.View.Generation, Led: led, Queue: l.marks.queueOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize,
 		Standstill: &l.expiry.standstill, Audience: l.audience(), LastLoss: p.env.LastLoss.Load()}
 }
 

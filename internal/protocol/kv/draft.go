@@ -56,6 +56,7 @@ type draftStart Draft
 
 func (d *draftStart) Run(tx *Txn) {
 	d.basis = Basis{Epoch: tx.basis.Epoch, Next: tx.basis.Next, Now: tx.basis.Now, Horizon: tx.basis.Horizon, CommittedHorizon: tx.basis.CommittedHorizon}
+	d.basis.Generation, d.basis.Led, d.basis.LastLoss = tx.basis.Generation, tx.basis.Led, tx.basis.LastLoss
 	if s := tx.basis.Standstill; s != nil && d.gate != nil {
 		*s = Standstill{d.gate, tx.basis.Now.Elapsed + longestStandstill}
 	}

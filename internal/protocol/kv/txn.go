@@ -4,6 +4,7 @@ package kv
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -22,6 +23,8 @@ type Basis struct {
 	Epoch uint64
 	// Generation is the ensemble's. A write of an earlier one may be missing.
 	Generation uint32
+	// Led is for how long this leader has had its view, and so at most the generation's age. It is zero in generation zero.
+	Led time.Duration
 	// LastLoss is the generation in which, as far as the node knows, any ensemble last gave up data, or zero.
 	LastLoss uint32
 	// Settled is set if every write so far is committed.

@@ -5,6 +5,8 @@ type Urgency uint8
 
 const (
 	Ordinary Urgency = iota
+	// Cancelling is that of CAS.CANCEL, which may use the reserve within its client's share.
+	Cancelling
 	// Closing is that of a request that confirms or releases something, in this slot or another.
 	Closing
 	// Restoring is that of a restore, which the budget does not bind.

@@ -5,7 +5,6 @@ package participant
 import (
 	"bytes"
 
-	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -13,7 +12,7 @@ import (
 
 // Do runs a request whose keys are all in one slot.
 func Do(tx *kv.Txn, r *basket.Request) basket.Result {
-	d := basket.Decision{Fingerprint: r.Fingerprint(), Keep: r.Keep}
+	d := basket.Decision{Fingerprint: r.Fingerprint(), Keep: r.Keep, LastLoss: kv.Replies{Txn: tx}.LastLoss()}
 	if saved, found := savedResult(tx, r.Key, &d); found {
 		return saved.Result
 	}
@@ -37,12 +36,11 @@ func savedResult(tx *kv.Txn, request []byte, d *basket.Decision) (_ basket.Rulin
 	if err := tx.TakeRefusal(); err != nil {
 		return basket.Ruling{Standing: basket.Superseded, Result: basket.Result{Error: err.Error()}}, true
 	}
-	r := codec.NewReader(saved)
-	ruling := basket.Ruling{Standing: basket.Superseded, Result: basket.ReadResult(&r)}
-	if ruling.Result.Applied() && readDating(&r).outdated(d.LastLoss, kv.Replies{Txn: tx}.LastLoss()) {
-		ruling.Standing = basket.Outdated
+	result, outdated := readSaved(kv.Replies{Txn: tx}, saved, d.LastLoss)
+	if outdated {
+		return basket.Ruling{Standing: basket.Outdated, Result: result}, found
 	}
-	return ruling, found
+	return basket.Ruling{Standing: basket.Superseded, Result: result}, found
 }
 
 // saveResult follows a savedResult that has found none.

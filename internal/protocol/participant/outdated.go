@@ -1,10 +1,41 @@
 package participant
 
 import (
+	"time"
+
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
+
+// A loss of data can part a request across slots from its reply in two ways. Its writes may be gone, or the reply may.
+
+const replyLost = "LOST the data of the request key's slot was given up less than KEEP ago, so an earlier copy may have applied, though this one has not; " +
+	"read its keys, or if the request is new, give it a request key in another slot or a shorter KEEP"
+
+// mayBeResent reports whether a request across slots that has no saved reply may have had one, and have kept its writes elsewhere.
+// A restore parts none from its writes, and an operator's replay sends no request again.
+func mayBeResent(tx *kv.Txn, keep time.Duration) bool {
+	replies := kv.Replies{Txn: tx}
+	return keep > 0 && replies.LastLoss() != 0 && !tx.Pass.Early && replies.BeganWithin(keep)
+}
+
+// readSaved decodes a saved result. It reports whether that is outdated, for a sender whose name has the given last loss.
+func readSaved(replies kv.Replies, saved []byte, named uint32) (_ basket.Result, outdated bool) {
+	r := codec.NewReader(saved)
+	result := basket.ReadResult(&r)
+	return result, result.Applied() && readDating(&r).outdated(named, replies.LastLoss())
+}
+
+// SavedResult decodes a reply whose fingerprint has the Domain, for CAS.CANCEL.
+func SavedResult(replies kv.Replies, saved []byte) basket.Result {
+	result, outdated := readSaved(replies, saved, replies.LastLoss())
+	if outdated {
+		return basket.Result{Error: basket.WritesLost}
+	}
+	return result
+}
 
 // A dating follows a saved result. The request's writes may be in other ensembles, so it says which losses of data came before them.
 type dating struct {

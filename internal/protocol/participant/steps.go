@@ -15,6 +15,9 @@ func Open(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 	if saved, found := savedResult(tx, request, d); found {
 		return saved
 	}
+	if mayBeResent(tx, d.Keep) {
+		return basket.Ruling{Standing: basket.Outdated, Result: basket.Result{Error: replyLost}}
+	}
 	decisions := marks.DecisionsOf(tx)
 	t := decisions.Ticket()
 	return basket.Ruling{Standing: basket.Begun, Generation: t.Generation, Epoch: t.Epoch, Until: int64(t.Until), Now: int64(decisions.Elapsed()),

@@ -7,7 +7,7 @@ import (
 )
 
 // The value of a saved reply is its form, its owner if that is one of the owned forms, and its body. The body is
-// the request's fingerprint and then the reply.
+// the request's fingerprint and then the reply, or is empty if the request has been cancelled.
 const ownerBytes = 4
 
 func (f Form) isOwned() bool { return f == ownedReplyForm || f == ownedReservedReplyForm }

@@ -19,13 +19,16 @@ func casDo(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	if err != nil {
 		return errorOf(err)
 	}
-	result := participant.Do(tx, r)
+	writeResult(out, participant.Do(tx, r))
+	return nil
+}
+
+func writeResult(out *wire.Output, result basket.Result) {
 	if result.Error != "" {
 		out.Error(wire.Refusal(result.Error))
-		return nil
+	} else {
+		writeNumbers(out, result.Numbers()...)
 	}
-	writeNumbers(out, result.Numbers()...)
-	return nil
 }
 
 func writeNumbers(out *wire.Output, numbers ...int64) {

@@ -121,6 +121,7 @@ var All = []*Spec{
 
 	{"once", -3, writes, firstKeyAnd(inCommand), once},
 	{"cas.do", -4, writes, firstKeyAnd(inRequest), casDo},
+	Cancel,
 
 	{"pool.get", 2, reads, oneKey, poolGet},
 	{"pool.set", 3, writes, oneKey, poolSet},

@@ -28,7 +28,7 @@ var nameable = map[string]*Spec{}
 
 func init() {
 	for _, spec := range slices.Concat(All, Scripts) {
-		if spec.Keys.First > 0 && spec.Keys.more == nowhere && !spec.IsInternal() {
+		if spec.Keys.First > 0 && !spec.NamesItself() && !spec.IsInternal() {
 			nameable[spec.Name] = spec
 		}
 	}
@@ -37,8 +37,10 @@ func init() {
 // IsInternal reports whether the command is for Tutti's own processes.
 func (s *Spec) IsInternal() bool { return strings.HasPrefix(s.Name, "tutti.") }
 
-// NamesItself reports whether the command is ONCE or CAS.DO.
-func (s *Spec) NamesItself() bool { return s.Keys.more == inCommand || s.Keys.more == inRequest }
+// NamesItself reports whether the command is ONCE, CAS.DO or CAS.CANCEL.
+func (s *Spec) NamesItself() bool {
+	return s.Keys.more == inCommand || s.Keys.more == inRequest || s == Cancel
+}
 
 func parseOnce(args Args) (basket.Name, Call, *wire.Error) {
 	name, rest, err := basket.ParseName(args)
@@ -48,7 +50,7 @@ func parseOnce(args Args) (basket.Name, Call, *wire.Error) {
 	var word wire.Word
 	switch inner := (Call{nameable[string(word.Lower(rest[0]))], rest}); {
 	case inner.Spec == nil:
-		return name, inner, wire.Errorf(wire.Err, "ONCE runs a script or a command on keys, other than ONCE and CAS.DO, and cannot run '%.64s'", rest[0])
+		return name, inner, wire.Errorf(wire.Err, "ONCE runs a script or a command on keys, other than ONCE, CAS.DO and CAS.CANCEL, and cannot run '%.64s'", rest[0])
 	case !inner.Spec.Accepts(len(rest)):
 		return name, inner, ErrArity(inner.Spec.Name)
 	case inner.Spec.IsScript():
@@ -81,6 +83,9 @@ func (c *Call) Keep() time.Duration {
 		return 0
 	}
 	name, _, _ := basket.ParseName(c.Args)
+	if c.Spec == Cancel {
+		name, _ = basket.ParseCancel(c.Args)
+	}
 	return name.Keep
 }
 

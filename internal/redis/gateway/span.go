@@ -155,7 +155,7 @@ func (s *span) ended() {
 	case err == nil:
 		s.caller.gateway.reply(f, wire.Encode(f.RESP3, func(out *wire.Output) { writeSpanned(out, s.call.Reply) }))
 		s.endTurns(time.Now(), nil)
-	case errors.Is(err, client.ErrUnknown) && refusal != nil && refusal.Code == wire.Err:
+	case errors.Is(err, client.ErrUnknown) && refusal != nil && refusal.Code == wire.Lost:
 		s.fail(refusal) // Sending it again would tell no more.
 	case !errors.Is(err, client.ErrNotApplied):
 		s.fail(errUnknown) // Its marks make that final, since no read of its keys succeeds before it is decided.

@@ -52,9 +52,15 @@ func (s store) read(ctx context.Context, keys ...string) (items []client.Item, e
 
 func (s store) submit(ctx context.Context, name string, basket *client.Basket) error {
 	return s.step("write", func() error {
-		// Only the client's own repeats use the saved reply, so it need not be kept for long.
+		// Only the client's own repeats and the cancel below use the saved reply, so it need not be kept for long.
 		request := client.Request{Key: requestPrefix + "{" + name + "}:" + rand.Text(), Keep: patience}
 		_, err := s.tutti.Submit(ctx, request, basket)
+		if errors.Is(err, client.ErrUnknown) {
+			// A saved reply settles it. That there is none proves nothing here, since this process may have been frozen for longer than Keep.
+			if _, saved := s.tutti.CancelBasket(ctx, request); saved == nil || errors.Is(saved, client.ErrRefused) {
+				return saved
+			}
+		}
 		return err
 	})
 }

@@ -10,8 +10,9 @@ import { Redis, ReplyError } from "ioredis";
 
 const HOLD_MS = 10 * 60 * 1000;
 const LIMIT = 6;
-// Tutti keeps a reply for two minutes, so a request may be repeated for well under that.
+// Tutti keeps a reply for two minutes. After that a repeat is a new request, and a cancel proves nothing.
 const RETRY_MS = 30_000;
+const CANCEL_MS = 90_000;
 
 /** @typedef {(string | number)[]} Clause */
 
@@ -26,20 +27,37 @@ export class OutcomeUnknown extends Error {}
  * @returns {Promise<Clause | null>}
  */
 export async function submit(tutti, clauses) {
-  const request = [`request:${randomUUID()}`, ...clauses.flat()];
-  const deadline = performance.now() + RETRY_MS;
-  for (let isFirst = true; ; isFirst = false) {
+  const [request, sent] = [`request:${randomUUID()}`, performance.now()];
+  let reply;
+  for (let isFirst = true; !reply; isFirst = false) {
     try {
-      const [applied, failed] = /** @type {number[]} */ (await tutti.call("CAS.DO", request)).map(Number); // A client may give numbers as text.
-      return applied ? null : clauses[failed - 1];
+      reply = await tutti.call("CAS.DO", [request, ...clauses.flat()]);
     } catch (error) {
       const isLasting = error instanceof ReplyError && !/^(TIMEOUT|NOTAPPLIED)/.test(error.message);
       if (isLasting && isFirst) throw error;
       await sleep(100);
-      // The error of one copy says nothing of the earlier ones.
-      if (isLasting || performance.now() > deadline) throw new OutcomeUnknown("the request may have applied, so repeat the step", { cause: error });
+      // The error of one copy says nothing of the others.
+      if (isLasting || performance.now() > sent + RETRY_MS) reply = await cancel(tutti, request, sent);
     }
   }
+  const [applied, failed] = /** @type {number[]} */ (reply).map(Number); // A client may give numbers as text.
+  return applied ? null : clauses[failed - 1];
+}
+
+/**
+ * Gives the reply of a request that has run. Or it sees to it that no copy will, and throws a ReplyError.
+ * @param {Redis} tutti
+ * @param {string} request
+ * @param {number} sent
+ * @returns {Promise<unknown>}
+ */
+async function cancel(tutti, request, sent) {
+  const reply = await tutti.call("CAS.CANCEL", request).catch((cause) => {
+    throw new OutcomeUnknown("the request may have applied, so repeat the step", { cause });
+  });
+  if (reply) return reply;
+  if (performance.now() > sent + CANCEL_MS) throw new OutcomeUnknown("the request's reply may have ended, so repeat the step");
+  throw new ReplyError("CANCELLED the request has not applied, and never will");
 }
 
 /** Each step is one write, and gives the clause that failed, if any. After an error, repeat the step. */

@@ -11,8 +11,8 @@ import redis
 
 HOLD_MS = 10 * 60 * 1000
 LIMIT = 6
-# Tutti keeps a reply for two minutes, so a request may be repeated for well under that.
-RETRY_SECONDS = 30
+# Tutti keeps a reply for two minutes. After that a repeat is a new request, and a cancel proves nothing.
+RETRY_SECONDS, CANCEL_SECONDS = 30, 90
 
 Clause = tuple[str | int, ...]
 
@@ -24,21 +24,37 @@ class OutcomeUnknown(redis.RedisError):
 def submit(tutti: redis.Redis, clauses: list[Clause]) -> Clause | None:
     """Applies all the clauses, once. Or it changes nothing, and returns the clause that failed or raises a ResponseError.
     Or it raises OutcomeUnknown."""
-    request = ["CAS.DO", f"request:{uuid.uuid4()}", *(word for clause in clauses for word in clause)]
-    deadline, is_first = time.monotonic() + RETRY_SECONDS, True
+    request, sent = f"request:{uuid.uuid4()}", time.monotonic()
+    words = [word for clause in clauses for word in clause]
+    is_first = True
     while True:
         try:
-            applied, *rest = tutti.execute_command(*request)
-            return None if applied else clauses[rest[0] - 1]
+            reply = tutti.execute_command("CAS.DO", request, *words)
+            break
         except (redis.ConnectionError, redis.TimeoutError, redis.ResponseError) as error:
             is_lasting = isinstance(error, redis.ResponseError) and not str(error).startswith(("TIMEOUT", "NOTAPPLIED"))
             if is_lasting and is_first:
                 raise
             is_first = False
             time.sleep(0.1)
-            if is_lasting or time.monotonic() > deadline:
-                # The error of one copy says nothing of the earlier ones.
-                raise OutcomeUnknown("the request may have applied, so repeat the step") from error
+            if is_lasting or time.monotonic() > sent + RETRY_SECONDS:
+                reply = cancel(tutti, request, sent)  # The error of one copy says nothing of the others.
+                break
+    applied, *rest = reply
+    return None if applied else clauses[rest[0] - 1]
+
+
+def cancel(tutti: redis.Redis, request: str, sent: float) -> list[int]:
+    """Returns the reply of a request that has run. Or it sees to it that no copy will, and raises a ResponseError."""
+    try:
+        reply: list[int] | None = tutti.execute_command("CAS.CANCEL", request)
+    except redis.RedisError as error:
+        raise OutcomeUnknown("the request may have applied, so repeat the step") from error
+    if reply is not None:
+        return reply
+    if time.monotonic() > sent + CANCEL_SECONDS:
+        raise OutcomeUnknown("the request's reply may have ended, so repeat the step")
+    raise redis.ResponseError("CANCELLED the request has not applied, and never will")
 
 
 class Basket:

@@ -194,6 +194,7 @@ func (s secured) testHTTP(t *testing.T) {
 		{"/v1/cut/keep", struct{}{}, auth.Read},
 		{"/v1/cut/drop", struct{}{}, auth.Read},
 		{"/v1/import", struct{}{}, auth.Admin},
+		{"/v1/guard", struct{}{}, auth.Admin},
 		{"/debug/pprof/", nil, auth.Admin},
 		{"/v1/init", admin.InitRequest{}, auth.Admin},
 		{"/v1/refound-root", struct{}{}, auth.Admin},

@@ -364,7 +364,7 @@ import(path).then(() => require("assert").equal(seen.size, 10));
 	}
 }
 
-// In these the first copy of a confirm sells the seats, and is answered TIMEOUT. Later copies get an error that passes,
+// In these the first copy of a confirm sells the seats, and is answered TIMEOUT. Later copies, and the cancel, get an error that passes,
 // on a clock that runs fast, or one that lasts. Then the fan clicks again, while requests are refused for want of room.
 const (
 	doubtInPython = `
@@ -382,7 +382,7 @@ for word in "NOTAPPLIED", "NOPERM":
     errors = itertools.chain(["TIMEOUT"], itertools.repeat(word))
     def failing(*command: object, **options: object) -> object:
         reply = send(*command, **options)
-        if command[0] == "CAS.DO":
+        if command[0] in ("CAS.DO", "CAS.CANCEL"):
             raise redis.ResponseError(next(errors))
         return reply
     tutti.execute_command = failing
@@ -406,7 +406,7 @@ for (const word of ["NOTAPPLIED", "NOPERM"]) {
   const b = new Basket(tutti, "javascript" + word, ["{javascript}" + word], "{floor}", 0);
   const said = [(await b.hold()) ?? "held", (await b.hold()) ?? "held"];
   const errors = ["TIMEOUT"];
-  tutti.call = (...command) => send(...command).then((reply) => (command[0] === "CAS.DO" ? Promise.reject(new ReplyError(errors.pop() ?? word)) : reply));
+  tutti.call = (...command) => send(...command).then((reply) => (/^CAS.(DO|CANCEL)/.test(command[0]) ? Promise.reject(new ReplyError(errors.pop() ?? word)) : reply));
   said.push(await b.confirm().catch((error) => error.constructor.name));
   errors.push("OOM");
   console.log(...said, (await b.confirm()) ?? "sold");
@@ -425,6 +425,65 @@ func TestABasketNeverDeniesAStepThatItHasMade(t *testing.T) {
 				t.Errorf("it printed:\n%s", out)
 			}
 		})
+	}
+}
+
+// In these every copy of a hold times out, on a clock that runs fast. Ann's has arrived. Bob's does so only after he has been answered.
+const (
+	cancelInPython = `
+import itertools, sys, time, types, redis
+sys.dont_write_bytecode = True
+sys.path.insert(0, "../../examples/python")
+import basket
+basket.time = types.SimpleNamespace(sleep=time.sleep, monotonic=itertools.count(0, 10).__next__)
+tutti = redis.from_url("redis://" + sys.argv[1])
+send, late = tutti.execute_command, []
+def slow(*command: object, **options: object) -> object:
+    if command[0] != "CAS.DO":
+        return send(*command, **options)
+    late[:] = command
+    if fan == "ann":
+        send(*command)
+    raise redis.TimeoutError()
+tutti.execute_command = slow
+for fan in "ann", "bob":
+    for step in basket.Basket(tutti, "python" + fan, ["{python}" + fan], "{floor}", 0).hold, lambda: send(*late)[0] != 1:
+        try:
+            print(step() or "held")
+        except redis.ResponseError as error:
+            print(str(error).split()[0])
+`
+	cancelInJavaScript = `
+import { Basket } from "../../examples/javascript/basket.js";
+import { createRequire } from "node:module";
+const { Redis } = createRequire(process.cwd() + "/../../examples/javascript/")("ioredis");
+const tutti = new Redis(process.argv[1]);
+const send = tutti.call.bind(tutti);
+let now = 0, late;
+performance.now = () => (now += 10000);
+for (const fan of ["ann", "bob"]) {
+  tutti.call = async (...command) => {
+    if (command[0] !== "CAS.DO") return send(...command);
+    late = command;
+    if (fan === "ann") await send(...command);
+    throw new Error("Command timed out");
+  };
+  const b = new Basket(tutti, "javascript" + fan, ["{javascript}" + fan], "{floor}", 0);
+  for (const step of [() => b.hold(), async () => (await send(...late))[0] !== 1]) {
+    console.log(await step().then((failed) => failed || "held", (error) => error.message.split(" ")[0]));
+  }
+}
+tutti.disconnect();
+`
+)
+
+func TestABasketThatTimesOutIsSettledByACancel(t *testing.T) {
+	t.Parallel()
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
+	for _, argv := range [][]string{{python, "-c", cancelInPython, gateway}, {"node", "--input-type=module", "-e", cancelInJavaScript, gateway}} {
+		if out := run(t, argv...); out != "held\nheld\nCANCELLED\nCANCELLED\n" {
+			t.Errorf("%s printed:\n%s", argv[0], out)
+		}
 	}
 }
 

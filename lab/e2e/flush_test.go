@@ -49,7 +49,7 @@ func TestFlushAllEmptiesAClusterThatDevHasStarted(t *testing.T) {
 
 	fill := []string{"POOL.SET {p} 1000", "ONCE {p}request KEEP 600000 INCR {p}counter"}
 	for i := range 300 {
-		fill = append(fill, fmt.Sprintf("SET seat%d held PX 600000", i), fmt.Sprintf("POOL.TAKE {p} {p}%d 1", i))
+		fill = append(fill, fmt.Sprintf("CAS.SET seat%d 0 held PX 600000", i), fmt.Sprintf("POOL.TAKE {p} {p}%d 1", i))
 	}
 	for _, flush := range []string{"FLUSHALL", "FLUSHDB"} {
 		if size := insist(t, gateway, append(fill, "DBSIZE")...); size != "603" {

@@ -68,7 +68,7 @@ func (d drafted) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 // A new command that writes must be added to blindWrites, or be listed here with the reason.
 func TestEveryWriteHasBeenTriedOnAGuardedKey(t *testing.T) {
 	conditional := []string{"cas.set", "cas.del", "delifeq", "cas.do"}
-	changeNoKeyThatIsPresent := []string{"setnx", "msetnx", "pool.set", "pool.take"}
+	changeNoKeyThatIsPresent := []string{"setnx", "msetnx", "pool.set", "pool.take", "cas.cancel"}
 	triedApart := []string{"once", "persist"}
 	for _, spec := range All {
 		tried := slices.Contains(strings.Fields(blindWrites), strings.ToUpper(spec.Name))

@@ -43,7 +43,7 @@ var basketBugs = []mutant{
 	{"lost-commit-is-an-abort", "a home whose data was given up has the parts of an acknowledged request released",
 		[]edit{{"protocol/marks", "return Lost, nil", "return Aborted, nil"}}},
 	{"reply-outlives-lost-writes", "a replay is answered from a saved reply, although the request's writes were lost",
-		[]edit{{"protocol/participant", "ruling.Standing = basket.Outdated", ""}}},
+		[]edit{{"protocol/participant", "return basket.Ruling{Standing: basket.Outdated, Result: result}, found", ""}}},
 	{"command-read-across-slots-looks-once", "MGET across slots returns what one round has found",
 		[]edit{{"protocol/basket", "case !c.stopped && !c.changed:", "case !c.stopped:"}}},
 	{"command-restore-drops-commits", "a restore releases the marks of a request that had committed",

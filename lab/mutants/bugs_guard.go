@@ -14,7 +14,7 @@ var guardBugs = []mutant{
 		[]edit{{"protocol/basket", "p.Terms.Conditional)", "true)"}}},
 	{"guard-lost-in-marks", "the guard is not encoded, so marks, repairs and backups lose it",
 		[]edit{{"protocol/table", "codec.AppendUint(b, e.versionAndFlags())", "codec.AppendUint(b, e.versionAndFlags()&^guardedBit)"}}},
-	{"guard-changes-versions", "tutti guard gives keys new versions, so their holders cannot confirm them",
+	{"command-guard-changes-versions", "tutti guard gives keys new versions, so their holders cannot confirm them",
 		[]edit{{"protocol/kv", "e.Guarded = e.Guarded || changed", "if e.Guarded = e.Guarded || changed; changed { e.Version++ }"}}},
 	{"command-guard-misses-marks", "tutti guard leaves out a sale that is marked",
 		[]edit{{"protocol/kv", "m.Base, base = withGuard(m.Base)", ""}}},

@@ -11,7 +11,7 @@ var historyBugs = []mutant{
 	{"history-evalsha-loses-key", "a script that is sent by its digest takes its last key for an argument",
 		[]edit{{"redis/resp", "call.Args[call.Spec.Keys.First:], call.KeyCount()", "call.Args[call.Spec.Keys.First:], call.KeyCount(); if call.Spec.BySHA() && keys > 1 { keys-- }"}}},
 	{"history-once-runs-again", "ONCE runs a request that is sent again, and gives the saved reply",
-		[]edit{{"redis/command", "out.Replay(saved)", "if found { _, _ = replyToSave(tx, &inner, run) }; out.Replay(saved)"}}},
+		[]edit{{"redis/command", "if !found { before := tx.Save()", "if found { _, _ = replyToSave(tx, &inner, run) }; if !found { before := tx.Save()"}}},
 	{"history-exec-undoes-all", "a script that fails also takes back the earlier commands of its transaction",
 		[]edit{{"protocol/kv", "func (tx *Txn) RollBack(to Savepoint) {", "func (tx *Txn) RollBack(to Savepoint) { to = Savepoint{};"}}},
 }

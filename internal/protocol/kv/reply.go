@@ -82,8 +82,8 @@ func (r Replies) BeganWithin(d time.Duration) bool {
 	// A generation is a whole second, by another node's time of day. The leader's own clock may run fast by a tenth.
 	const slack = 2 * time.Second
 	b := &r.basis
-	began, now := time.Unix(int64(b.Generation), 0), time.UnixMicro(int64(max(b.Now.Wall, b.CommittedHorizon.Reach().Wall)))
-	return b.Generation != 0 && max(now.Sub(began)-slack, b.Led*9/10) < d
+	now := time.Duration(max(b.Now.Wall, b.CommittedHorizon.Reach().Wall)) * time.Microsecond
+	return b.Generation != 0 && max(now-time.Duration(b.Generation)*time.Second-slack, b.Led/10*9) < d
 }
 
 // LastLoss returns that of the Basis.

@@ -13,7 +13,7 @@ import (
 // byteSize is a flag such as 512MiB or 4GB. It refuses whatever people could read in two ways.
 type byteSize int64
 
-var sizePattern = regexp.MustCompile(`^(\d+)(?:\.(\d+))? ?((?i:[kmgt]i?b?|b)?)$`)
+var sizePattern = regexp.MustCompile(`^(\d+)(?:\.(\d+))? ?((?i:[kmgtpe]i?b?|b)?)$`)
 
 func (b *byteSize) Set(text string) error {
 	text = strings.TrimSpace(text)

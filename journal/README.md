@@ -11,6 +11,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [crowds-of-subscribers](crowds-of-subscribers.md) | admitting 2,000 subscribers to one watch; who pays for a new one |
 | [three-packages](three-packages.md) | splitting `kv` into the table, transactions and marks; why two caps on size were removed |
 | [prefer-and-rebalance](prefer-and-rebalance.md) | two commands that could undo each other; a fence that goes by what a command changes |
+| [logbook](logbook.md) | a hold could end early on a clone of its machine; why only the machine's memory can tell |
 
 | The protocol | |
 |---|---|

@@ -50,7 +50,9 @@ type Config struct {
 	Store *store.Store
 	// Token, Gate and Arriving are as in core.Config.
 	Token *core.Token
-	Gate  *compat.Gate
+	// Logbook is as in core.Config.
+	Logbook *core.Logbook
+	Gate    *compat.Gate
 	// Migrate, unless it is nil, is shown the metadata of a store that has been found whole, before the node saves or sends anything.
 	Migrate  func(*meta.State) error
 	Arriving func() bool
@@ -160,7 +162,7 @@ func Start(cfg Config) (*Node, error) {
 	n.core, err = core.New(core.Config{
 		Self: cfg.Self, Boot: n.incarnation, Clock: n.clock, Oscillator: oscillatorName(), Lanes: outlets, Net: (*control)(n),
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Log: cfg.Log, MemoryLimit: cfg.MemoryLimit,
-		BacklogBytes: cfg.Store.BacklogBytes(), DiskLags: cfg.Store.Lags, GossipMode: gossipMode, Token: cfg.Token, Arriving: cfg.Arriving, Hub: n.hub,
+		BacklogBytes: cfg.Store.BacklogBytes(), DiskLags: cfg.Store.Lags, GossipMode: gossipMode, Token: cfg.Token, Logbook: cfg.Logbook, Arriving: cfg.Arriving, Hub: n.hub,
 		Founder: cfg.Founder, Gate: cfg.Gate, Beacon: (*signs)(n), RoundTrip: func(took time.Duration) { n.roundTrips.Observe(1, took) },
 	}, image)
 	if err != nil {

@@ -81,19 +81,28 @@ func inMemory(dir string) (bool, error) {
 	return kind == unix.TMPFS_MAGIC || kind == unix.RAMFS_MAGIC, nil
 }
 
-func mapToken(path string) (*core.Token, error) {
+// openOwn opens or makes a file in a directory that other users may share.
+func openOwn(path string) (_ *os.File, inode uint64, _ error) {
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, 0, err
+	}
+	var stat unix.Stat_t
+	if err = unix.Fstat(int(f.Fd()), &stat); err == nil && (int(stat.Uid) != os.Geteuid() || stat.Mode&0o022 != 0) {
+		err = fmt.Errorf("another user can write to %s: remove it", path)
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, f.Close())
+	}
+	return f, stat.Ino, nil
+}
+
+func mapToken(path string) (*core.Token, error) {
+	f, inode, err := openOwn(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
-		return nil, err
-	}
-	if int(stat.Uid) != os.Geteuid() || stat.Mode&0o022 != 0 {
-		return nil, fmt.Errorf("another user can write to %s: remove it", path)
-	}
 	// Writing the whole file claims its memory, so that a full tmpfs is an error here and not a fault later.
 	contents := make([]byte, unsafe.Sizeof(mappedToken{}))
 	if _, err := f.ReadAt(contents, 0); err != nil && !errors.Is(err, io.EOF) {
@@ -109,7 +118,7 @@ func mapToken(path string) (*core.Token, error) {
 	mapped := (*mappedToken)(unsafe.Pointer(&memory[0]))
 	// A sandbox may hide the boot id. A tmpfs does not outlive a reboot in any case.
 	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	origin := sha256.Sum256(fmt.Append(nil, tokenFormat, bootID, stat.Ino))
+	origin := sha256.Sum256(fmt.Append(nil, tokenFormat, bootID, inode))
 	if mapped.origin != origin {
 		mapped.Forget()
 		mapped.origin = origin

@@ -13,3 +13,6 @@ func openToken(dir string, _ quorum.NodeID, log *slog.Logger) (*core.Token, erro
 	log.Warn("ignoring --runtime-dir, which works only on Linux", "dir", dir)
 	return nil, nil
 }
+
+// openLogbook has nothing to open, since only on Linux does the oscillator outlive a process.
+func openLogbook(string, quorum.NodeID) (*core.Logbook, error) { return nil, nil }

@@ -105,6 +105,7 @@ type server struct {
 	self      meta.Node
 	store     *store.Store
 	token     *core.Token // nil without a runtime directory
+	logbook   *core.Logbook
 	listeners *listeners
 	shares    descriptors
 	// guesses is shared by the ports that take passwords.
@@ -185,6 +186,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		}
 		defer lock.Close()
 		s.token = token
+	}
+	if s.logbook, err = openLogbook(cfg.RuntimeDir, s.dir.ID); err != nil {
+		s.Log.Warn("holds may end late after this process restarts: give --runtime-dir a directory in memory", "why", err)
 	}
 	s.self = meta.Node{
 		ID: s.dir.ID, Name: cfg.Name, Zone: cfg.Zone, Versions: compat.Standing{Range: compat.Release},
@@ -291,7 +295,7 @@ func (s *server) start(given meta.Delta) error {
 	n, err := node.Start(node.Config{
 		Founder: s.claimedFor != 0 && s.claimedFor == s.dir.Claim.Cluster,
 		Self:    s.self.ID, Store: s.store, Genesis: given, TLS: s.Credentials.PeerTLS(), Log: s.Log,
-		MemoryLimit: s.MemoryLimit, Faults: s.Faults, Token: s.token, Gate: s.newGate(), Migrate: s.migration(), Arriving: s.arrival.Pending,
+		MemoryLimit: s.MemoryLimit, Faults: s.Faults, Token: s.token, Logbook: s.logbook, Gate: s.newGate(), Migrate: s.migration(), Arriving: s.arrival.Pending,
 	})
 	if err != nil {
 		return err

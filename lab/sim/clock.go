@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -33,6 +35,8 @@ type clock struct {
 	steadyDrift time.Duration
 	// The oscillator stands still while the steady clock goes from stopsAt to resumesAt, and has for stoodBefore until then.
 	stopsAt, resumesAt, stoodBefore time.Duration
+	// book is in the machine's memory, and is nil until a node has run there.
+	book *core.Logbook
 	// reboots counts the machine's. Its oscillator is ahead by shift.
 	reboots uint64
 	shift   time.Duration
@@ -80,7 +84,16 @@ func (c *clock) oscillator() time.Duration {
 
 func (c *clock) name() elapsed.Oscillator { return elapsed.Oscillator(1 + c.reboots) }
 
+func (c *clock) logbook() *core.Logbook {
+	c.book = cmp.Or(c.book, new(core.Logbook))
+	return c.book
+}
+
+// moveToClone moves a disk to a clone of its machine that has run for longer, and has never saved a batch of it.
+func (c *clock) moveToClone() { c.book, c.shift, c.saving.diskSwapped = nil, c.shift+time.Hour, true }
+
 // reboot leaves an oscillator that is far ahead, as when a disk moves to a machine that has run for longer.
+// It keeps the logbook, as a change of time namespace does.
 func (c *clock) reboot() { c.reboots, c.shift = c.reboots+1, c.shift+time.Hour }
 
 // Awake implements core.Clock.

@@ -132,6 +132,7 @@ func (n *node) swapDisk(other disk, stale bool) bool {
 		n.disk, n.peers, n.mayRememberResume = disk, peers, remembered
 		return false
 	}
+	n.clock.saving.diskSwapped = true
 	if stale {
 		n.abandoned = disk
 		n.forgetProofs()

@@ -40,6 +40,8 @@ type saving struct {
 	// As of its last step, at ranAt, the disk had all that it had wanted saved by caughtUpAt.
 	ranAt, caughtUpAt, syncBeganAt time.Duration
 	oscillator                     elapsed.Oscillator
+	// diskSwapped is set if the disk may be one that the logbook has never had, or no longer has.
+	diskSwapped bool
 	// slept is set from a step that ends a pause until the next sync. The odometer on the disk is from before that pause.
 	slept bool
 }
@@ -55,13 +57,13 @@ func (s *saving) noteStep(n *node) {
 	}
 }
 
-func (s *saving) noteSync() { s.caughtUpAt, s.slept = s.syncBeganAt, false }
+func (s *saving) noteSync() { s.caughtUpAt, s.slept, s.diskSwapped = s.syncBeganAt, false, false }
 
-// noteBoot excuses nothing if only the process has restarted, unless its system clock may have been set.
+// noteBoot excuses nothing if only the process has restarted, on the disk that it had.
 func (s *saving) noteBoot(n *node) {
 	w := n.w
 	for _, l := range w.ledgers {
-		if p := n.peer(l.id); p != nil && (s.oscillator != n.clock.name() || w.anyTime || w.misleads) {
+		if p := n.peer(l.id); p != nil && (s.oscillator != n.clock.name() || s.diskSwapped) {
 			// An idle node saves its odometer only once a second.
 			b := blank{node: n, mark: p.Mark, length: time.Second + s.ranAt - s.caughtUpAt}
 			for _, o := range w.nodes {
@@ -72,7 +74,7 @@ func (s *saving) noteBoot(n *node) {
 			l.blanks = append(l.blanks, b)
 		}
 	}
-	*s = saving{ranAt: w.now, caughtUpAt: w.now, syncBeganAt: w.now, oscillator: n.clock.name()}
+	*s = saving{ranAt: w.now, caughtUpAt: w.now, syncBeganAt: w.now, oscillator: n.clock.name(), diskSwapped: s.diskSwapped}
 }
 
 // checkLoss checks what a change of leader has cost the clock. Every other check excuses that much, however much it is.

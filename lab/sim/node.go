@@ -182,7 +182,7 @@ func (n *node) boot() {
 	if w.trace != nil {
 		log = slog.NewTextHandler(n, &slog.HandlerOptions{ReplaceAttr: withoutTime})
 	}
-	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Oscillator: n.clock.name(), Lanes: n.newLanes(), Net: n, Beacon: n,
+	n.core, err = core.New(core.Config{Self: n.id, Boot: n.bootID, Clock: &n.clock, Oscillator: n.clock.name(), Logbook: n.clock.logbook(), Lanes: n.newLanes(), Net: n, Beacon: n,
 		Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Log: slog.New(log), GossipMode: w.gossipMode, MemoryLimit: w.memoryLimit, Arriving: func() bool { return n.arriving },
 		Founder: w.inInit, Hub: n.hub, Gate: gate, Token: n.findToken(), RepairLimits: w.repairLimits, BacklogBytes: n.backlogBytes, DiskLags: func() bool { return n.diskLags }}, image)
 	w.require(err == nil, "%v cannot start: %v", n, err)

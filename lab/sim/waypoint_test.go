@@ -28,7 +28,7 @@ func (s *story) timeHoldThroughRestart(meanwhile func(*clock)) (late time.Durati
 
 func TestAHoldEndsOnTimeAfterEveryProcessWasDown(t *testing.T) {
 	t.Parallel()
-	for _, step := range []time.Duration{0, year} {
+	for _, step := range []time.Duration{0, year, -year} {
 		tell(t, calm(3, 3), func(s *story) {
 			s.requireLate(s.timeHoldThroughRestart(func(c *clock) { c.step = step }), 0, 30*ms)
 		})
@@ -52,11 +52,39 @@ func TestAHoldEndsOnTimeAfterAStalledDiskAndARestart(t *testing.T) {
 func TestADiskThatMovesToAnotherOscillatorEndsNoHoldEarly(t *testing.T) {
 	t.Parallel()
 	for name, move := range map[string]func(*clock){
-		"a machine with a wrong clock": func(c *clock) { c.reboot(); c.step = year },
-		"an older clone":               func(c *clock) { c.shift += time.Hour },
+		"a machine with a wrong clock":        func(c *clock) { c.reboot(); c.step = year },
+		"an older clone":                      (*clock).moveToClone,
+		"an older clone whose clock is ahead": func(c *clock) { c.moveToClone(); c.step = year },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, calm(3, 3), func(s *story) { s.requireLate(s.timeHoldThroughRestart(move), 0, downtime+1100*ms) })
+		})
+	}
+}
+
+// Each process dies before a batch of its own is on the disk.
+func TestRestartsOnAStalledDiskLeaveWhatTheMachineKnowsOfIt(t *testing.T) {
+	t.Parallel()
+	for _, onClone := range []bool{false, true} {
+		tell(t, calm(1, 1), func(s *story) {
+			s.settle()
+			n, latest := s.nodes[0], 10*ms
+			late := s.timeHold(20*time.Second, func() {
+				n.crash()
+				if onClone {
+					n.clock.moveToClone()
+					latest = 7 * time.Second
+				}
+				for range 3 {
+					n.boot()
+					n.stalledUntil = s.now + time.Minute
+					s.pass(2 * time.Second)
+					n.crash()
+				}
+				n.stalledUntil = 0
+				n.boot()
+			})
+			s.requireLate(late, 0, latest)
 		})
 	}
 }

@@ -55,6 +55,8 @@ type Config struct {
 	Rand  *rand.Rand
 	// Oscillator names the one that Clock.Awake reads.
 	Oscillator elapsed.Oscillator
+	// Logbook is nil if the machine has no place for one. Timers then stand still between two processes.
+	Logbook *Logbook
 	// Lanes has the outlet of each lane. Their number is stored and sent nowhere, so it may differ between starts.
 	Lanes []Outlet
 	// Net is for LeaseTraffic.
@@ -161,12 +163,13 @@ func New(cfg Config, image *Image) (*Core, error) {
 	cfg.Gate = cmp.Or(cfg.Gate, compat.BaseGate())
 	// The disk may hold formats that its metadata does not show. Going by the stamp would cut off nodes that still lack theirs.
 	cfg.Gate.UseIfStamped(max(image.inUse, state.Cluster.Version))
-	now, started := cfg.Clock.Now(), cfg.waypoint()
+	cfg.Logbook = cmp.Or(cfg.Logbook, new(Logbook))
+	now := cfg.Clock.Now()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1)}
 	c.pulse = newPulse(c, state.Cluster.Lease)
 	c.Cuts = newCuts(c)
 	c.Syncs.core, c.reporter.core, c.witness.core, c.clocks.core = c, c, c, c
-	c.Odometer = odometer{core: c, Odometer: elapsed.Resume(image.mileage, started.Awake-started.Since(image.waypoint))}
+	c.Odometer = odometer{core: c, Odometer: resumeOdometer(&cfg, image)}
 	c.hasher = table.NewHasher(state.Cluster.Secret)
 	c.whole.Commons = &ensemble.Commons{
 		Repairs: ensemble.Throttle{PerSecond: repairBytesPerSecond},

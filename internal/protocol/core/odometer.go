@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -33,5 +34,25 @@ func (o *odometer) tick() {
 
 func (cfg *Config) waypoint() elapsed.Waypoint {
 	_, awake := cfg.Clock.Awake()
-	return elapsed.Waypoint{Oscillator: cfg.Oscillator, Awake: awake, System: int64(cfg.Clock.Read().System)}
+	return elapsed.Waypoint{Oscillator: cfg.Oscillator, Awake: awake}
+}
+
+// A Logbook shows that this very machine has saved a disk's last batch, and so that the disk's waypoint is of its oscillator.
+// It is in memory that outlives the process but not the machine. A clone of the machine lacks every batch from after it was
+// made, and its oscillator is as good as the original's for those before.
+//
+// Unlike a Token, it never takes over the stamp of a disk that it does not know.
+type Logbook struct {
+	// These are as in Token.
+	synced, syncing atomic.Uint64
+}
+
+// resumeOdometer counts the time since the disk's last batch, if it is sure of that.
+func resumeOdometer(cfg *Config, image *Image) elapsed.Odometer {
+	book, now := cfg.Logbook, cfg.waypoint()
+	if image.stamp != book.synced.Load() && image.stamp != book.syncing.Load() {
+		return elapsed.Resume(image.mileage, now.Awake)
+	}
+	book.synced.Store(image.stamp) // The next batch may not reach the disk either.
+	return elapsed.Resume(image.mileage, now.Awake-now.Since(image.waypoint))
 }

@@ -26,6 +26,7 @@ func (s *Syncs) Stamp(disk Disk) {
 	s.stamp++
 	s.records.stamp(s.stamp)
 	c.cfg.Token.syncing.Store(s.stamp)
+	c.cfg.Logbook.syncing.Store(s.stamp)
 	c.ledger.syncBegan(at.Now)
 }
 
@@ -37,5 +38,6 @@ func (s *Syncs) Done() {
 	c := s.core
 	// A disk without this batch is an old one as soon as the first answer has left.
 	c.cfg.Token.synced.Store(s.stamp)
+	c.cfg.Logbook.synced.Store(s.stamp)
 	c.ledger.syncEnded(c.cfg.Clock.Now())
 }

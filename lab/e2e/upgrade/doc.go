@@ -1,8 +1,7 @@
 // Package upgrade shows that the data directories and backups of every release open whole, and that later releases can be
 // reached node by node. Its samples were made by the releases' own binaries, and are never made again. To add that of a new release:
 //
-//	unshare --time --monotonic 12345 --fork go test -tags sample ./lab/e2e/upgrade -run TestMakeSample -binary /path/to/tutti -release 0.5.0 -port 61320
+//	go test -tags sample ./lab/e2e/upgrade -run TestMakeSample -binary /path/to/tutti -release 0.5.0 -port 61320
 //
 // A data directory is bound to its address, so each sample needs ports of its own, outside those that the kernel hands out.
-// The time namespace keeps its timers from running on, even on the machine that made it.
 package upgrade

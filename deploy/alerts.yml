@@ -105,7 +105,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} does not know the time of day, or soon will not. Without it, it serves no hold."
+          summary: "{{ $labels.instance }} does not know the time of day, or soon will not. Without it, it refuses what needs a date, such as PXAT. Holds with a duration go on."
           action: Half of the fleet must be in its reach, with clocks that agree. Run "tutti status", which names the nodes that are missing.
 
       - alert: TuttiNearlyFull

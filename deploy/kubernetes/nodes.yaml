@@ -102,6 +102,10 @@ spec:
             - name: TUTTI_ZONE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+            # Go heeds only a limit. Without this, a node would size its locks and its limits on floods for the whole machine.
+            - name: GOMAXPROCS
+              valueFrom:
+                resourceFieldRef: {resource: requests.cpu}
             # The node remembers its cluster here. That lasts as long as the pod, and a later one has the name in TUTTI_JOIN.
             - {name: XDG_STATE_HOME, value: /run/tutti/state}
             # These are for commands under kubectl exec.

@@ -58,8 +58,8 @@ const (
 	idleHeapPoll = time.Second
 )
 
-// collectEarly runs until ctx ends. Until started reports true, parts of the node are still being sized by its processors.
-func collectEarly(ctx context.Context, started func() bool) {
+// collectEarly runs until ctx ends. It may borrow processors up to the number that most returns.
+func collectEarly(ctx context.Context, most func() int) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	var before uint64
 	for poll := idleHeapPoll; wait.For(ctx, poll); {
@@ -72,25 +72,32 @@ func collectEarly(ctx context.Context, started func() bool) {
 		}
 		before = used
 		if collectionIsDue(live, target, used, ahead) {
-			collect(started())
+			collect(most(), fair.Collect)
 			before = 0
 		}
 	}
 }
 
-// collect may borrow processors, if the process has been given fewer than the cores that it can run on. A collection
-// takes two fifths of them for some tens of milliseconds, and a busy node would fall behind.
-func collect(mayBorrow bool) {
-	own := runtime.GOMAXPROCS(0)
-	if more := min(own*5/3, runtime.NumCPU()); mayBorrow && more > own {
-		runtime.GOMAXPROCS(more)
-		if os.Getenv("GOMAXPROCS") == "" {
-			defer runtime.SetDefaultGOMAXPROCS() // which goes on following a container's limit
-		} else {
-			defer runtime.GOMAXPROCS(own)
-		}
+// processorsToBorrow returns how many the process may use at once, if GOMAXPROCS has been set, and otherwise zero.
+// That is Go's default, which heeds a container's quota. Beyond it the kernel would pause the whole process, and its beacon too.
+// Nothing else may be reading GOMAXPROCS.
+func processorsToBorrow() int {
+	if os.Getenv("GOMAXPROCS") == "" {
+		return 0
 	}
-	fair.Collect()
+	own := runtime.GOMAXPROCS(0)
+	runtime.SetDefaultGOMAXPROCS()
+	return runtime.GOMAXPROCS(own)
+}
+
+// collect borrows processors, since a collection takes two fifths of them for some tens of milliseconds, and a busy node would fall behind.
+func collect(most int, collection func()) {
+	own := runtime.GOMAXPROCS(0)
+	if more := min(own*5/3, most); more > own {
+		runtime.GOMAXPROCS(more)
+		defer runtime.GOMAXPROCS(own)
+	}
+	collection()
 }
 
 // collectionIsDue is also told by how much the heap is expected to grow within the notice.

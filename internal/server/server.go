@@ -151,6 +151,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if err := cfg.check(); err != nil {
 		return err
 	}
+	mostProcessors := processorsToBorrow()
 	limitHeapGrowth()
 	keepHeapWithinMemory()
 	s := &server{Config: cfg, born: time.Now(), runID: randomID(), wake: make(chan struct{}, 1), waiters: map[address.Address]time.Time{}}
@@ -158,7 +159,12 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	go s.Credentials.Follow(s.ctx, cfg.Advertise.Host, cfg.Log)
-	go collectEarly(s.ctx, func() bool { return s.member.Load() != nil })
+	go collectEarly(s.ctx, func() int {
+		if s.member.Load() == nil {
+			return 0 // Parts of the node are still being sized by its processors.
+		}
+		return mostProcessors
+	})
 	go gatherHugePages(s.ctx)
 	s.guesses = auth.NewGuessLimiter(cfg.Log)
 	if err := s.shareDescriptors(); err != nil {

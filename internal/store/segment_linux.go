@@ -8,13 +8,26 @@ import (
 )
 
 // bypassCache turns on direct I/O, which makes a write and its sync cheaper. A filesystem that
-// refuses is merely slower.
+// refuses, or that needs larger blocks than the store's, is merely slower.
 func bypassCache(file vfs.File) {
-	if fd := file.Fd(); fd != vfs.InvalidFd {
-		if flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0); err == nil {
-			_, _ = unix.FcntlInt(fd, unix.F_SETFL, flags|unix.O_DIRECT)
-		}
+	fd := file.Fd()
+	var stat unix.Statx_t
+	if fd == vfs.InvalidFd || unix.Statx(int(fd), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat) != nil || !takesBlocksDirectly(&stat) {
+		return
 	}
+	if flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0); err == nil {
+		_, _ = unix.FcntlInt(fd, unix.F_SETFL, flags|unix.O_DIRECT)
+	}
+}
+
+// takesBlocksDirectly must be asked, since a file takes the flag even if every write would then fail as misaligned.
+// Where the alignment is not reported, as before Linux 6.1, it is at most the filesystem's block.
+func takesBlocksDirectly(stat *unix.Statx_t) bool {
+	suits := func(alignment uint32) bool { return alignment != 0 && blockBytes%alignment == 0 }
+	if stat.Mask&unix.STATX_DIOALIGN == 0 {
+		return suits(stat.Blksize)
+	}
+	return suits(stat.Dio_mem_align) && suits(stat.Dio_offset_align)
 }
 
 // freeFiles returns how many more files the filesystem has inodes for.

@@ -126,6 +126,8 @@ func (p *pod) setEnvironment() {
 			p.env[v.Name] = p.expand(v.Value)
 		case from.FieldRef != nil:
 			p.env[v.Name] = fields[from.FieldRef.FieldPath]
+		case from.ResourceFieldRef != nil:
+			p.env[v.Name] = map[string]string{"requests.cpu": fmt.Sprint(p.main.Resources.Requests.Cpu().Value())}[from.ResourceFieldRef.Resource]
 		default:
 			p.env[v.Name] = configMap(from.ConfigMapKeyRef.Name, from.ConfigMapKeyRef.Optional)[from.ConfigMapKeyRef.Key]
 		}

@@ -20,19 +20,20 @@ type Beacon struct {
 	thread      thread
 }
 
-// thread is what the thread shares with the rest. It uses plain loads and stores, each of one word, because the
-// race detector turns atomic ones into calls that need the scheduler.
+// thread is what the thread shares with the rest.
 type thread struct {
 	nap syscall.Timespec
 	// Only the thread changes flashes, and only the rest change the others.
 	rests, flashes, used, closed uint32
 	// sockets has, in its first used places, zero or a descriptor of the thread's own plus one. The thread closes
-	// a negated one, and frees its place. So it never writes to a number that has come to mean another connection.
-	sockets [mostSockets]int32
-	// stocks has what to send on each socket, or nil for a bare byte.
+	// one that has endedBit, and frees its place. So it never writes to a number that has come to mean another connection.
+	sockets [mostSockets]uint32
+	// stocks has what to send on each socket, or nil for a bare byte. It is written only while that place is free, and read only while it is not.
 	stocks [mostSockets]*Stock
 	flash  byte
 }
+
+const endedBit = 1 << 31
 
 // mostSockets is far more than a node has neighbours. Any further ones get no flashes.
 const mostSockets = 1024
@@ -54,7 +55,7 @@ func (b *Beacon) Add(c *net.TCPConn, stock *Stock) (remove func(), err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	t, free := &b.thread, uint32(0)
-	for free < t.used && atomic.LoadInt32(&t.sockets[free]) != 0 {
+	for free < t.used && atomic.LoadUint32(&t.sockets[free]) != 0 {
 		free++
 	}
 	if t.closed != 0 || free == mostSockets {
@@ -66,11 +67,11 @@ func (b *Beacon) Add(c *net.TCPConn, stock *Stock) (remove func(), err error) {
 		return nil, err
 	}
 	t.stocks[free] = stock
-	atomic.StoreInt32(&t.sockets[free], int32(fd+1))
+	atomic.StoreUint32(&t.sockets[free], uint32(fd+1))
 	atomic.StoreUint32(&t.used, max(t.used, free+1))
 	return sync.OnceFunc(func() {
 		_ = c.CloseWrite() // The thread's descriptor would keep it open for another nap.
-		atomic.CompareAndSwapInt32(&t.sockets[free], int32(fd+1), -int32(fd+1))
+		atomic.CompareAndSwapUint32(&t.sockets[free], uint32(fd+1), uint32(fd+1)|endedBit)
 	}), nil
 }
 
@@ -115,35 +116,40 @@ const sendFlags = syscall.MSG_NOSIGNAL | syscall.MSG_DONTWAIT
 //go:noinline
 func (t *thread) loop() {
 	for closed := false; !closed; {
-		rests := t.rests
+		rests := load(&t.rests)
 		_, _, interrupted := syscall.RawSyscall6(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t.nap)), 0, 0, 0, 0, 0)
-		due := t.rests == rests && interrupted == 0
+		due := load(&t.rests) == rests && interrupted == 0
 		if due {
-			t.flashes++
+			store(&t.flashes, t.flashes+1)
 		}
-		closed = t.closed != 0
-		for i := range min(t.used, mostSockets) {
-			switch fd, s := t.sockets[i], t.stocks[i]; {
-			case fd < 0 || fd > 0 && closed:
-				t.sockets[i] = 0
-				syscall.RawSyscall6(syscall.SYS_CLOSE, uintptr(max(fd, -fd)-1), 0, 0, 0, 0, 0)
-			case fd > 0 && s != nil:
-				asked := s.asked
+		closed = load(&t.closed) != 0
+		for i := range min(load(&t.used), mostSockets) {
+			socket := load(&t.sockets[i])
+			if socket == 0 {
+				continue
+			}
+			switch fd, s := uintptr(socket&^endedBit-1), t.stocks[i]; {
+			case socket&endedBit != 0 || closed:
+				store(&t.sockets[i], 0)
+				syscall.RawSyscall6(syscall.SYS_CLOSE, fd, 0, 0, 0, 0, 0)
+			case s != nil:
+				asked := load(&s.asked)
 				if !due && asked == s.obeyed {
 					continue
 				}
 				s.obeyed = asked
 				// A flash takes two calls at the end of the ring.
-				for left := min(s.flashBytes, s.filled-s.sent); left > 0; {
+				for left := min(load(&s.filled)-s.sent, load(&s.flashBytes)); left > 0; {
 					at := s.sent % stockBytes
-					n, _, failed := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(fd-1), uintptr(unsafe.Pointer(&s.ring[at])), uintptr(min(left, stockBytes-at)), sendFlags, 0, 0)
+					n, _, failed := syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&s.ring[at])), uintptr(min(left, stockBytes-at)), sendFlags, 0, 0)
 					if failed != 0 {
 						break
 					}
-					s.sent, left = s.sent+uint32(n), left-uint32(n)
+					store(&s.sent, s.sent+uint32(n))
+					left -= uint32(n)
 				}
-			case fd > 0 && due:
-				syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(fd-1), uintptr(unsafe.Pointer(&t.flash)), 1, sendFlags, 0, 0)
+			case due:
+				syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&t.flash)), 1, sendFlags, 0, 0)
 			}
 		}
 	}

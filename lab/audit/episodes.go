@@ -1112,6 +1112,19 @@ func init() {
 			x.healHooks()
 			x.wait(12000, 12000)
 		},
+		"steps": func(x *X) { // every clock at once, by 3 s and then by 42 s, and at last back by both
+			defer begin("allclocks", "").end()
+			step := func(by time.Duration) {
+				parallel(len(x.nodes), len(x.nodes), func(i int) { x.nodes[i].afflict(func(f *faults) { f.WallOffset += by }) })
+			}
+			x.tries("P8")
+			step(3 * time.Second)
+			x.wait(1000, 4000)
+			step(42 * time.Second)
+			x.in(6000, 6000)
+			x.healHooks()
+			x.wait(12000, 12000)
+		},
 		"skewed": wrongClocks(700 * time.Millisecond),
 
 		// Moves. These need more than five nodes.

@@ -67,6 +67,8 @@ var scenarios = []scenario{
 		episodes: "late thin slowdisk lossy starved pauses"},
 	{name: "clocks", nodes: 5, ens: 32, hooks: true, ease: 1,
 		episodes: "ahead+apart behind+apart skewed+kill2 ahead+powercut behind+prefer nextyear resume"},
+	{name: "steps", nodes: 7, ens: 64, hooks: true, tokens: true, ease: 2, bulk: true, after: restoreBackups,
+		episodes: "steps steps+drain+kill2 steps+rebalance+freeze steps+killall steps+powercut steps+backup+kill"},
 	{name: "gateways", nodes: 5, ens: 32, hooks: true, tokens: true, ease: 1, tls: true,
 		episodes: "gatewaykill gatewayterm gatewayfreeze gatewayfreeze+kill gatewayfreeze+prefer gatewaykill+freeze slowsyncs+gatewaykill slowsyncs+gatewayfreeze slowsyncs+gatewayterm slowsyncs+term killall"},
 	{name: "hoarders", nodes: 5, ens: 32, ease: 2, flags: "--memory-limit 64MiB", disk: "600m",

@@ -331,18 +331,13 @@ func (s *stall) report(all []turn) {
 }
 
 func judgeStalls(stalls []*stall) {
-	var illegal atomic.Int64
 	parallel(len(stalls), runtime.NumCPU(), func(i int) {
 		s := stalls[i]
 		all := turns(s.moves)
-		if illegal.Load() >= 25 {
-			return
-		}
 		switch s.opening.check(all, time.Minute) {
 		case porcupine.Unknown:
 			problem("the history of %s is undecided", s.name)
 		case porcupine.Illegal:
-			illegal.Add(1)
 			s.report(all)
 		}
 		for _, t := range all {

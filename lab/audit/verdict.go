@@ -29,7 +29,7 @@ func dump(g *Group, why string) string {
 }
 
 func judgeHistories(lastRead int64) {
-	var illegal, late atomic.Int64
+	var late atomic.Int64
 	parallel(len(groups), runtime.NumCPU(), func(i int) {
 		g, gaveUp := groups[i], false
 		for _, o := range g.ops {
@@ -42,10 +42,8 @@ func judgeHistories(lastRead int64) {
 		case porcupine.Unknown:
 			problem("the history of %s is undecided", g.tag)
 		case porcupine.Illegal:
-			if illegal.Add(1) <= 25 {
-				ids, why := blame(g.ops, lastRead)
-				broken(ids, "%s: %s", why, dump(g, "illegal"))
-			}
+			ids, why := blame(g.ops, lastRead)
+			broken(ids, "%s: %s", why, dump(g, "illegal"))
 		default:
 			if gaveUp && check(g.ops, rules{ownTimeouts: true}, 5*time.Second) != porcupine.Ok {
 				late.Add(1)
@@ -78,9 +76,6 @@ func judgeHistories(lastRead int64) {
 			checked(k[0], k[1], v)
 		}
 	})
-	if n := illegal.Load(); n > 25 {
-		broken("B2", "%d more histories are illegal", n-25)
-	}
 	if n := late.Load(); n > 0 {
 		excepted("B3", "in %d groups a write may have applied after a plain client had given up on it, and after a read had not seen it", n)
 	}

@@ -76,12 +76,12 @@ func TestRestartsOnAStalledDiskLeaveWhatTheMachineKnowsOfIt(t *testing.T) {
 					latest = 7 * time.Second
 				}
 				for range 3 {
-					n.boot()
 					n.stalledUntil = s.now + time.Minute
+					n.boot()
 					s.pass(2 * time.Second)
+					n.syncing = nil
 					n.crash()
 				}
-				n.stalledUntil = 0
 				n.boot()
 			})
 			s.requireLate(late, 0, latest)

@@ -155,7 +155,7 @@ func (c *Call) doAt(at *node, args []string) {
 	switch name := strings.ToUpper(args[0]); name {
 	case "GET", "MGET", "EXISTS", "TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "STRLEN", "TYPE", "CAS.GET",
 		"TOUCH", "GETRANGE", "SUBSTR", "GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "POOL.GET",
-		"TUTTI.STAMP", "TUTTI.OPEN", "TUTTI.CHECK", "TUTTI.LOOK":
+		"TUTTI.STAMP", "TUTTI.OPEN", "TUTTI.KEEP", "TUTTI.CLOSE", "TUTTI.CHECK", "TUTTI.LOOK", "TUTTI.RENEW", "TUTTI.LEAVE", "TUTTI.POSITION":
 		write = false
 	case "PING", "ECHO", "TIME", "INFO", "COMMAND", "CONFIG",
 		"TUTTI.CLOCK", "TUTTI.CROWD", "TUTTI.MAP", "TUTTI.PEERS", "TUTTI.ROLE":

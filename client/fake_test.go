@@ -323,6 +323,8 @@ func (n *fakeNode) run(args []string, startBy int64) string {
 			}
 		}
 		return reply
+	case args[0] == "tutti.keep":
+		return bulk("")
 	case startBy == 0:
 		f.t.Errorf("a write came without a start deadline: %q", args)
 		return "-ERR"

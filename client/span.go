@@ -205,7 +205,7 @@ func (d *conductor) ended(s *stepCall) {
 	switch pause := basket.Pause(b.now-d.began, uint64(b.now)); {
 	case s.Err == nil:
 		reply = basket.Reply{Body: s.values}
-	case errors.Is(s.Err, ErrBusy) && (s.Tidies || s.Decides || s.Places()) && b.now+pause < s.deadline:
+	case errors.Is(s.Err, ErrBusy) && (s.Tidies || s.Urgent) && b.now+pause < s.deadline:
 		// Turning these away would add to the load, since others wait for their keys.
 		d.client.dispatchAfter(pause, &s.Call)
 		return
@@ -213,7 +213,7 @@ func (d *conductor) ended(s *stepCall) {
 		reply.Fate = basket.NotApplied
 	}
 	d.mu.Lock()
-	if d.underWay--; s.Err != nil && !s.Tidies && !(s.Writes && d.machine.OnlyReads()) {
+	if d.underWay--; s.Err != nil && !s.Tidies {
 		d.trouble = s.Err
 	}
 	steps := d.machine.Handle(s.Step, reply, b.now-d.began)

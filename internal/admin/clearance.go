@@ -25,7 +25,7 @@ func clearanceOf(n *node.Node) clearance {
 	if c.Generation != 0 {
 		served, doubts := node.Doubts(n)
 		slices.Sort(served)
-		c.Searched, c.Unresolved = served, slices.ContainsFunc(doubts, func(d participant.Orphan) bool { return len(d.Places) > 0 })
+		c.Searched, c.Unresolved = served, slices.ContainsFunc(doubts, func(d participant.Orphan) bool { return len(d.Parts) > 0 })
 	}
 	return c
 }

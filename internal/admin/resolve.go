@@ -101,7 +101,7 @@ func (s resolver) inquire(ctx context.Context) (*inquest, error) {
 func (q *inquest) unresolved() *Unresolved {
 	u := &Unresolved{Requests: []UnresolvedRequest{}, Unheard: q.ensembles - len(q.leaders)}
 	for _, d := range q.doubts {
-		if len(d.Places) > 0 {
+		if len(d.Parts) > 0 {
 			u.Requests = append(u.Requests, UnresolvedRequest{hex.EncodeToString(d.ID[:]), d.Changes, d.CommitSurvives})
 		}
 	}

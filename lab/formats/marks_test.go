@@ -19,7 +19,6 @@ import (
 func marksPath(v compat.Version) string { return fmt.Sprintf("testdata/marks-%d.txt", v) }
 
 // storedMarks returns what a leader stores for some requests across slots, with a line for each entry.
-// All writes have one version, so placing a part must leave its entries as they are.
 func storedMarks() []byte {
 	var keys table.Table
 	var lines []string
@@ -45,11 +44,17 @@ func storedMarks() []byte {
 		if err != nil {
 			panic(err)
 		}
-		part := basket.Part{PartID: basket.PartID{Number: 1}, Terms: basket.Terms{Conditional: true, Guards: true}}
-		write(clauses+", marked", func(tx *kv.Txn) { participant.Prepare(tx, part, r.Clauses) })
-		write(clauses+", marked", func(tx *kv.Txn) { participant.Place(tx, part) })
-		write(clauses+", settled", func(tx *kv.Txn) { participant.Settle(tx, part, true) })
+		part := basket.Part{PartID: basket.PartID{Number: 1}}
+		write(clauses+", marked", func(tx *kv.Txn) {
+			participant.Prepare(tx, basket.Ballot{Part: part, Terms: basket.Terms{Conditional: true, Guards: true}}, r.Clauses)
+		})
+		write(clauses+", settled", func(tx *kv.Txn) { participant.ApplyPart(tx, basket.Settlement{Part: part}) })
 	}
+	write("a commit", func(tx *kv.Txn) {
+		commit := basket.Commit{Attempt: basket.Attempt{Home: 1, Generation: 2}, DecidedAt: 7}
+		commit.Parts = []basket.CommittedPart{{PartID: basket.PartID{Slot: 3, Number: 4}, Position: 5}}
+		marks.DecisionsOf(tx).Commit(commit.ID[:], commit.AppendNote(nil))
+	})
 	slices.Sort(lines)
 	return []byte(strings.Join(slices.Compact(lines), ""))
 }

@@ -31,6 +31,7 @@ var catalog = slices.Concat(
 	guardBugs,
 	cancelBugs,
 	basketBugs,
+	ticketBugs,
 	marketBugs, queueBugs,
 	interpreterBugs,
 	scriptBugs,

@@ -33,6 +33,8 @@ func (m mutant) suite() string {
 		return "./lab/workload"
 	case strings.HasPrefix(m.name, "command-"):
 		return "./internal/redis/command" // Its tests take requests through every order of their steps.
+	case strings.HasPrefix(m.name, "marks-position-"):
+		return "./internal/protocol/marks"
 	case pkg == "../client":
 		return "./client"
 	case pkg == "redis/lua":

@@ -29,6 +29,8 @@ type caller struct {
 	// underWay counts its commands and steps, which may go on after their request has been answered.
 	underWay int
 	plenty   basket.Plenty
+	// patience, unless zero, is how long it waits for each reply.
+	patience time.Duration
 }
 
 type mishap string
@@ -136,7 +138,7 @@ func (c *caller) send(op *commandOp, deadline time.Duration, done func(kv.Outcom
 		done(kv.Electing)
 		return
 	}
-	window, link := w.lease+w.roundTrips(2), n.clientLink
+	window, link := cmp.Or(c.patience, w.lease+w.roundTrips(2)), n.clientLink
 	if w.stormy && w.chance(0.05) {
 		window, link = w.upTo(w.roundTrips(1)), pick(w.rand, soundLink, repliesLost, slowLink)
 	}

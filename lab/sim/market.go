@@ -233,14 +233,13 @@ func (m *market) demandSettling(allowed time.Duration) {
 
 // noteRenewal counts the time of a renewal's part from no sooner than the given one.
 func (m *market) noteRenewal(args [][]byte, from time.Duration) {
-	if m == nil || string(args[0]) != basket.CheckCommand {
+	if m == nil || string(args[0]) != basket.RenewCommand {
 		return
 	}
 	r := codec.NewReader(args[2])
 	part := basket.ReadPart(&r)
-	errand, _ := part.Errand()
 	for name, since := range m.markedSince {
-		if errand == basket.Renew && strings.HasSuffix(name, string(part.Name())) {
+		if strings.HasSuffix(name, string(part.Name())) {
 			m.markedSince[name] = max(since, from)
 		}
 	}

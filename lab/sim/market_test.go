@@ -7,11 +7,16 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 )
 
-// runMarket plays the nth of the seeds that have a market, with subscribers or backups by turns.
-func runMarket(n uint64, trace io.Writer) Result {
+// marketSeed returns the nth of the seeds that have a market.
+func marketSeed(n uint64) uint64 {
 	const withMarket = seedCycle - seedsWithoutMarket
+	return n/withMarket*seedCycle + seedsWithoutMarket + 1 + n%withMarket
+}
+
+// runMarket plays that, with subscribers or backups by turns.
+func runMarket(n uint64, trace io.Writer) Result {
 	runs := []func(uint64, io.Writer) Result{Run, Run, RunWatched, RunBackups, Run}
-	return runs[n%5](n/withMarket*seedCycle+seedsWithoutMarket+1+n%withMarket, trace)
+	return runs[n%5](marketSeed(n), trace)
 }
 
 func TestMarkets(t *testing.T) {
@@ -22,7 +27,7 @@ func TestMarkets(t *testing.T) {
 		"CAS.CANCEL across slots done", "CAS.CANCEL across slots not applied", "CAS.CANCEL done"}
 	for _, what := range []mishap{dies, freezes, isLeft, sendsLate} {
 		for _, step := range []string{basket.OpenCommand, basket.LookCommand, basket.CheckCommand, basket.PrepareCommand, basket.DecideCommand,
-			basket.ApplyCommand, basket.ReleaseCommand, basket.ForgetCommand} {
+			basket.CloseCommand, basket.ApplyCommand, basket.ReleaseCommand, basket.ForgetCommand} {
 			wanted = append(wanted, string(what)+" at "+step)
 		}
 	}
@@ -30,3 +35,16 @@ func TestMarkets(t *testing.T) {
 }
 
 func TestTraceMarket(t *testing.T) { replay(t, runMarket) }
+
+// runWatchedMarket is runMarket with subscribers every time.
+func runWatchedMarket(n uint64, trace io.Writer) Result { return RunWatched(marketSeed(n), trace) }
+
+func TestWatchedMarkets(t *testing.T) {
+	wanted := []string{"subscriber sees the market", "writes withheld", "CAS.DO across slots refused"}
+	for _, what := range []mishap{dies, freezes, isLeft, sendsLate} {
+		wanted = append(wanted, string(what)+" at "+basket.PositionCommand)
+	}
+	playSeeds(t, runWatchedMarket, "TraceWatchedMarket", 300, wanted)
+}
+
+func TestTraceWatchedMarket(t *testing.T) { replay(t, runWatchedMarket) }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"testing"
@@ -63,7 +64,7 @@ func (s *story) hear(u *utterance) *utterance {
 func (s *story) exchange(line string) *utterance { return s.hear(s.utter(kv.Pass{}, wordsOf(line))) }
 
 // coordinate takes so many steps of a request, one at a time, and returns a function that takes more. A step
-// that places the request does not count.
+// that reads a position does not count.
 func (s *story) coordinate(line string, count int) (c *basket.Coordinator, goOn func(count int)) {
 	return s.coordinateWith(uncounted, line, count)
 }
@@ -71,34 +72,36 @@ func (s *story) coordinate(line string, count int) (c *basket.Coordinator, goOn 
 // upToTheDecision is a count of steps that leaves the decision next.
 const upToTheDecision = -2
 
-// placing is what a story does with a step that places a request.
-type placing int
+// positioning is what a story does with a step that reads a position.
+type positioning int
 
 const (
-	uncounted placing = iota
+	uncounted positioning = iota
 	counted
+	// leftOut gives the part none, like one that was prepared before its ensemble had a subscriber.
 	leftOut
-	// unheardOnce loses the first reply, and is otherwise like uncounted.
-	unheardOnce
 )
 
-func (s *story) coordinateWith(placing placing, line string, count int) (c *basket.Coordinator, goOn func(count int)) {
+func (s *story) newCoordinator(line string) *basket.Coordinator {
 	r, _, _ := basket.ParseAny(wordsOf(line))
-	c = basket.NewCoordinator(r, [16]byte{14: byte(s.rand.Int()), 15: byte(s.rand.Int())}, time.Minute)
+	r.Ensembles = s.ensembles
+	var seed [16]byte
+	binary.BigEndian.PutUint64(seed[8:], s.rand.Uint64())
+	return basket.NewCoordinator(r, seed, time.Minute)
+}
+
+func isStep(step basket.Step, command string) bool { return string(step.Args[0]) == command }
+
+func (s *story) coordinateWith(how positioning, line string, count int) (c *basket.Coordinator, goOn func(count int)) {
+	c = s.newCoordinator(line)
 	steps := c.Start()
 	goOn = func(count int) {
 		for ; count != 0 && len(steps) > 0 && (count > 0 || !steps[0].Decides); count-- {
-			reply := basket.Reply{Fate: basket.NotApplied}
-			if steps[0].Places() && placing == uncounted {
+			reply, reads := s.answer(steps[0]), isStep(steps[0], basket.PositionCommand)
+			if reads && how == uncounted {
 				count++
-			}
-			if steps[0].Places() && placing == leftOut {
-				s.say(nil, "%s is not placed", line)
-			} else {
-				reply = s.answer(steps[0])
-			}
-			if steps[0].Places() && placing == unheardOnce {
-				reply, placing = basket.Reply{Fate: basket.Unknown}, uncounted
+			} else if reads && how == leftOut {
+				reply.Body = codec.AppendUint(nil, 0)
 			}
 			steps = append(steps[1:], c.Handle(steps[0], reply, 0)...)
 		}

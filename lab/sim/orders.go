@@ -79,7 +79,7 @@ func (b *orderBook) resolve() {
 				return slices.Contains(p.seats, key)
 			})
 		})
-		apply := len(d.Places) == 0
+		apply := len(d.Parts) == 0
 		if i >= 0 {
 			_, taken := b.taken(b.orders[i])
 			apply = b.orders[i].sold || taken > 0

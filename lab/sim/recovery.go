@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/gossip"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -23,6 +24,13 @@ func (w *world) recoverAndAudit() {
 	w.market.checkLateness()
 	for _, l := range w.ledgers[1:] {
 		w.checkHistory(l, w.readBack(l.id))
+	}
+	for _, n := range w.nodesWhere((*node).awake) {
+		var lent int64
+		w.require(w.within(w.patience(), func() bool {
+			n.step(func() { lent = core.Lent(n.core) })
+			return lent == 0
+		}), "a budget leaks: %v has lent %d bytes, although no request is under way", n, lent)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
@@ -142,7 +143,7 @@ func (s *subscriber) carryOn() {
 			current := n.core.Current(f)
 			if p := n.peer(f.Ensemble); current != 0 && f.Withholds() {
 				w.reach("writes withheld")
-				w.require(p.Keys.HasParts() || p.Committed() != p.Mark, "%v withholds writes of ensemble %d, where no key is marked", n, f.Ensemble)
+				w.require(p.Keys.HasParts() || p.Committed() != p.Mark || ensemble.HasTickets(p), "%v withholds writes of ensemble %d, where no key is marked or locked", n, f.Ensemble)
 			}
 			return current
 		})
@@ -229,6 +230,7 @@ func (s *subscriber) receive(f frame.Frame) {
 		w.require(s.live, "%v gets changes without a snapshot", s)
 		w.require(table.Seq(f.Number) != s.seq, "%v gets write %d twice", s, s.seq)
 		for e := range f.All() {
+			w.require(e.Version == 0 || s.seq < table.Seq(e.Version) && e.Version <= f.Number, "%v goes from write %d to %d, and gets %q with version %d", s, s.seq, f.Number, e.Key, e.Version)
 			s.apply(entryOf(e))
 			w.market.glimpse(entryOf(e))
 		}

@@ -203,54 +203,6 @@ func TestRequestsThatWaitForAnOutageHoldNoSoundKeyUp(t *testing.T) {
 	})
 }
 
-// The vote of one slot takes longer than the cluster would leave the other's marks to a silent coordinator.
-func TestARequestKeepsItsMarksForAsLongAsItsSlowestWriteTakes(t *testing.T) {
-	t.Parallel()
-	onStage(t, 3, 3, func(s *story, _ []*node) {
-		r, _, _ := basket.ParseAny(wordsOf("MSET b x c x"))
-		c := basket.NewCoordinator(r, [16]byte{15: 1}, time.Minute)
-		open := c.Start()[0]
-		prepares := c.Handle(open, s.answer(open), 0)
-		c.Handle(prepares[0], s.answer(prepares[0]), 0)
-		late := s.answer(prepares[1])
-		for range 15 {
-			s.pass(basket.RenewEvery)
-			for _, step := range c.Renew() {
-				c.Handle(step, s.answer(step), 0)
-			}
-		}
-		decide := c.Handle(prepares[1], late, 0)[0]
-		c.Handle(decide, s.answer(decide), 0)
-		_, fate, known := c.Outcome()
-		s.require(known && fate == basket.Answered, "the cluster has given the request up")
-		s.require(s.within(700*ms, s.unmarked), "marks are left")
-	})
-}
-
-// The request has reserved its key for a refusal, and then waits for a seat in the same ensemble. One of its checks is lost.
-func TestARequestThatGetsNowhereDoesNotKeepItsReservation(t *testing.T) {
-	t.Parallel()
-	onStage(t, 3, 3, func(s *story, _ []*node) {
-		s.exchange("SET b bob")
-		r, _, _ := basket.ParseAny(wordsOf("CAS.DO c IFVER b 0 SET b ann"))
-		c := basket.NewCoordinator(r, [16]byte{15: 1}, time.Minute)
-		steps := c.Start()
-		for i := range 8 {
-			if i == 3 {
-				s.coordinate("MSET b x d x", upToTheDecision)
-			}
-			steps = append(steps[1:], c.Handle(steps[0], s.answer(steps[0]), 0)...)
-		}
-		for range 10 {
-			s.pass(basket.RenewEvery)
-			for _, step := range c.Renew() {
-				c.Handle(step, s.answer(step), 0)
-			}
-		}
-		s.require(!s.leader(0).peer(0).Keys.HasParts(), "the request's key is still marked")
-	})
-}
-
 // A write that is ahead of the read makes the key, and deletes it again.
 func TestAReadWithAPlaceNoticesAKeyThatHasComeAndGone(t *testing.T) {
 	t.Parallel()

@@ -19,11 +19,11 @@ func TestMarksOnKeysThatNobodyWatchesHoldUpNeitherWatchersNorRequests(t *testing
 
 func TestAWatcherOfAPoolGetsNoWriteWithoutAnEarlierTakeWhoseClaimItDoesNotWatch(t *testing.T) {
 	t.Parallel()
-	for placing, want := range map[placing]string{uncounted: "[][pool][1 pool]", leftOut: "[][1 pool]"} {
+	for positioning, want := range map[positioning]string{uncounted: "[][pool][1 pool]", leftOut: "[][1 pool]"} {
 		onStage(t, 3, 3, func(s *story, _ []*node) {
 			w := s.watchRow()
 			w.history()
-			c, finish := s.coordinateWith(placing, "CAS.DO d TAKE {b}pool claim{b} 1 OF 9", upToTheDecision)
+			c, finish := s.coordinateWith(positioning, "CAS.DO d TAKE {b}pool claim{b} 1 OF 9", upToTheDecision)
 			finish(1)
 			result, _, known := c.Outcome()
 			s.require(known && result.Applied() && s.leader(0).peer(0).Keys.HasParts(), "the story needs an answered take that is still a mark")

@@ -65,14 +65,14 @@ func (w *rowWatcher) history() string {
 
 func TestAWatcherGetsNoWriteWithoutTheRequestThatWasAnsweredBeforeIt(t *testing.T) {
 	t.Parallel()
-	for placing, want := range map[placing]string{uncounted: "[][2]", leftOut: "[2]"} {
+	for positioning, want := range map[positioning]string{uncounted: "[][2]", leftOut: "[2]"} {
 		onStage(t, 3, 3, func(s *story, cast []*node) {
 			s.exchange("SET {b}1 ann")
 			early := s.watchRow()
 			_, finishOlder := s.coordinate("MSET d x c x", stepsToDecide)
 			late := s.watchRow()
 			early.history()
-			_, finish := s.coordinateWith(placing, "DEL a {b}1", stepsToDecide)
+			_, finish := s.coordinateWith(positioning, "DEL a {b}1", stepsToDecide)
 			during := s.watchRow()
 			early.SetToken(1, cast[0].clock.Now())
 			cast[0].step(func() { cast[0].core.Watch(early.Wait(0, 1, []watch.Seen{{Key: "{b}2"}})) })

@@ -82,8 +82,8 @@ func (l *Load) termOf(key string) (_ term, known bool) {
 	reply, err := l.client.Do(l.ctx, string(open[0]), string(open[1]), string(open[2]))
 	body, _ := reply.(string)
 	r := codec.NewReader([]byte(body))
-	ticket := basket.ReadRuling(&r)
-	return term{ticket.Generation, ticket.Epoch}, err == nil && r.Finish() == nil
+	ruling := basket.ReadRuling(&r)
+	return term{ruling.Generation, ruling.Ticket.Epoch}, err == nil && r.Finish() == nil && ruling.Standing == basket.Begun
 }
 
 // oscillator reads the clock that nodes go by. Go's own may be slewed by more than 0.04%.

@@ -24,6 +24,22 @@ func change(keys *table.Table, run func(*kv.Txn)) {
 	}
 }
 
+// decide stores the commit of part 1 of the attempt whose ID is zero.
+func decide(keys *table.Table, request []byte, d basket.Decision) {
+	var tickets kv.Tickets
+	var tx kv.Txn
+	basis := kv.Basis{Keys: keys, Settled: true, Next: 1, Tickets: &tickets}
+	tx.Begin(basis)
+	d.Ticket = participant.Open(&tx, request, &basket.Opening{Saving: d.Saving}).Ticket
+	tickets.Note(&tx)
+	tx.Begin(basis)
+	d.Parts = []basket.CommittedPart{{PartID: basket.PartID{Number: 1}}}
+	participant.Decide(&tx, request, &d)
+	for _, e := range tx.Changes() {
+		keys.Apply(e)
+	}
+}
+
 // restored backs tables up, and returns the entries that a restore sends.
 func restored(t *testing.T, tables []table.Table, settings *Settings) (got []table.Entry) {
 	dir := t.TempDir()
@@ -55,12 +71,10 @@ func TestMarksAreSettledByTheCommitsInOtherFiles(t *testing.T) {
 		change(&tables[0], func(tx *kv.Txn) { tx.Set([]byte(key), large('o'), 0) })
 		change(&tables[0], func(tx *kv.Txn) {
 			part := basket.Part{Attempt: basket.Attempt{ID: [16]byte{byte(id)}}, PartID: basket.PartID{Number: 1}}
-			participant.Prepare(tx, part, []basket.Clause{{Verb: basket.Set, Key: []byte(key), Value: large('n')}})
+			participant.Prepare(tx, basket.Ballot{Part: part}, []basket.Clause{{Verb: basket.Set, Key: []byte(key), Value: large('n')}})
 		})
 	}
-	change(&tables[1], func(tx *kv.Txn) {
-		participant.Decide(tx, nil, &basket.Decision{Commit: basket.Commit{Places: []basket.PartID{{Number: 1}}}, By: 1})
-	})
+	decide(&tables[1], nil, basket.Decision{})
 	got := map[string]byte{}
 	for _, e := range restored(t, tables, nil) {
 		got[string(e.Key)] = e.Value[0]
@@ -74,11 +88,7 @@ func TestAReplyFromBeforeALossStaysOutdatedThroughRestores(t *testing.T) {
 	const loss = 7
 	for named, want := range map[uint32]basket.Standing{0: basket.Outdated, loss - 1: basket.Outdated, loss: basket.Superseded} {
 		tables, request := make([]table.Table, 1), []byte("order")
-		change(&tables[0], func(tx *kv.Txn) {
-			sale := basket.Decision{Commit: basket.Commit{Places: []basket.PartID{{Number: 1}}}, By: 1, Keep: time.Hour, LastLoss: named}
-			sale.Result.Versions = []uint64{1}
-			participant.Decide(tx, request, &sale)
-		})
+		decide(&tables[0], request, basket.Decision{Saving: basket.Saving{Keep: time.Hour, LastLoss: named}, Result: basket.Result{Versions: []uint64{1}}})
 		for _, generation := range []uint32{loss, 0} {
 			entries := restored(t, tables, &Settings{Generation: generation})
 			tables = make([]table.Table, 1)
@@ -86,7 +96,7 @@ func TestAReplyFromBeforeALossStaysOutdatedThroughRestores(t *testing.T) {
 				for _, e := range entries {
 					tx.Restore(e)
 				}
-				if got := participant.Open(tx, request, &basket.Decision{Keep: time.Hour}); got.Standing != want || len(got.Result.Versions) != 1 {
+				if got := participant.Open(tx, request, &basket.Opening{Saving: basket.Saving{Keep: time.Hour}}); got.Standing != want || len(got.Result.Versions) != 1 {
 					t.Errorf("a request of generation %d is told %+v, after a restore from generation %d", named, got, generation)
 				}
 			})

@@ -3,7 +3,6 @@ package basket
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -12,8 +11,8 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 )
 
-// A Step is a command that a Coordinator wants sent to the leader of a slot. It may be sent again only if it is
-// certain not to have applied.
+// A Step is a command that a Coordinator wants sent to the leader of a slot. One that Writes may be sent again only
+// if it is certain not to have applied.
 type Step struct {
 	Slot   int
 	Args   [][]byte
@@ -24,16 +23,15 @@ type Step struct {
 	After time.Duration
 	// Decides is set for the one step by which the request takes effect.
 	Decides bool
+	// Urgent is set if the request has all that it needs, so that turning the step away would only keep others waiting.
+	Urgent bool
 	// Tidies is set if it only does what the cluster would do later. Such a step may be sent after the timeout.
 	Tidies bool
 
 	command string
 	part    int
-	// errand is set if it does nothing else, and awaits if its part is not yet known to have marks.
-	errand Errand
-	awaits bool
-	// queues is set if it asks a leader of release 0.3 for a turn at its keys.
-	queues bool
+	// neighbours counts the parts after that one which an apply is for too.
+	neighbours int
 }
 
 // Fate is what became of a step, or of a whole request.
@@ -53,26 +51,24 @@ type Reply struct {
 	Body []byte
 }
 
-// Coordinator takes one request through its slots:
+// Coordinator takes one request through its slots, by the steps in docs/protocol.md:
 //
-//  1. It reads a ticket from the home, or else the reply that is saved there.
-//  2. Each slot checks its clauses and marks their keys. Ensembles with subscribers are then told that all have.
-//  3. The home stores the commit and the reply. That is when the request takes effect, and its outcome is known.
-//  4. Each slot applies its part, and then the home forgets the commit.
+//  1. It gets a ticket from the home, or else the reply that is saved there.
+//  2. Each slot checks its clauses and marks their keys.
+//  3. It reads the positions of those ensembles that have subscribers.
+//  4. The home stores the commit and the reply. The outcome is then known.
+//  5. Each slot applies its part, and then the home forgets the commit.
 //
-// It may stop at any point, since the cluster settles whatever marks it leaves. Its calls must not overlap.
+// It may stop at any point, since the cluster settles whatever it leaves. Its calls must not overlap.
 type Coordinator struct {
 	request *Request
 	closes  bool
 	timeout time.Duration
 	// parts is in the order of their slots.
-	parts    []part
+	parts []part
+	// decision has the present attempt and its ticket, and gets the rest when that is decided.
 	decision Decision
-	// openedAt is Ruling.Now of the attempt's ticket.
-	openedAt int64
-	// homeReserves is set if its Ruling said TakesReservations.
-	homeReserves bool
-	refusing     refusing
+	opening
 	// numbered is the Number of the last prepare.
 	numbered uint64
 
@@ -82,10 +78,9 @@ type Coordinator struct {
 	waiting
 	// doubted is set if a decide may have applied unseen.
 	doubted bool
-	// looks counts the rounds of a request that only reads. It marks nothing if cannotMark is set.
-	looks      int
-	changed    bool
-	cannotMark bool
+	// looks counts the rounds of a request that only reads, and changed is set if the last cannot be its answer.
+	looks   int
+	changed bool
 
 	known  bool
 	fate   Fate
@@ -96,7 +91,7 @@ type Coordinator struct {
 }
 
 type part struct {
-	PartID
+	CommittedPart
 	// clauses are the request's, by index. Its vote is on those that were last sent.
 	clauses, sent []int
 	bytes         int
@@ -113,9 +108,9 @@ type part struct {
 // NewCoordinator returns one that gives up after the timeout. The seed must be secret, and random.
 func NewCoordinator(r *Request, seed [16]byte, timeout time.Duration) *Coordinator {
 	c := &Coordinator{request: r, closes: r.Closes(), timeout: timeout, parts: make([]part, 0, min(len(r.Clauses), 4))}
-	c.decision.ID, c.decision.Home, c.decision.Keep = seed, slot.Of(r.Key), r.Keep
+	c.decision.ID, c.decision.Home = seed, slot.Of(r.Key)
 	if r.Keep > 0 {
-		c.decision.Fingerprint, c.decision.Caller, c.decision.LastLoss = r.Fingerprint(), r.Caller, r.LastLoss
+		c.decision.Saving, c.decision.Caller = Saving{r.Fingerprint(), r.Keep, r.LastLoss}, r.Caller
 	}
 	var p *part
 	var tagged []byte
@@ -139,7 +134,7 @@ func (c *Coordinator) partIn(s int) *part {
 		at++
 	}
 	if at == len(c.parts) || c.parts[at].Slot != s {
-		c.parts = slices.Insert(c.parts, at, part{PartID: PartID{Slot: s}, clauses: make([]int, 0, 8)})
+		c.parts = slices.Insert(c.parts, at, part{CommittedPart: CommittedPart{PartID: PartID{Slot: s}}, clauses: make([]int, 0, 8)})
 	}
 	return &c.parts[at]
 }
@@ -170,12 +165,17 @@ func (c *Coordinator) Start() []Step {
 
 // Handle takes in how a step has ended, so long after the start, and returns the steps that follow.
 func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
-	if c.now, c.steps = now, nil; s.errand == Renew {
-		c.renewed(s, reply.Body)
+	c.now, c.steps = now, nil
+	r := codec.NewReader(reply.Body)
+	if s.command == RenewCommand {
+		c.renewed(r.Bool())
+	}
+	if s.command == RenewCommand || s.command == KeepCommand {
 		return nil
 	}
-	c.moves = reply.Fate == Answered
-	r := codec.NewReader(reply.Body)
+	if c.moves = reply.Fate == Answered; c.moves {
+		c.idle = 0
+	}
 	fate := func() Fate {
 		if reply.Fate == Answered && r.Finish() != nil {
 			return Unknown
@@ -190,24 +190,17 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 		vote := readVote(&r)
 		c.checked(s.part, fate(), vote)
 	case PrepareCommand:
-		if vote := readVote(&r); c.refusing.pending {
-			c.afterReserving(fate(), vote)
-		} else {
-			c.prepared(s.part, fate(), vote)
-		}
-	case reserveToPlace:
 		vote := readVote(&r)
-		c.reservedToPlace(fate(), vote)
-	case PlaceCommand:
-		placing := readPlacing(&r)
-		c.placed(fate(), placing)
+		c.prepared(s.part, fate(), vote)
+	case PositionCommand:
+		position := r.Uint()
+		c.positioned(s.part, fate(), position)
 	case DecideCommand:
 		ruling := ReadRuling(&r)
 		c.decided(fate(), ruling)
 	case ApplyCommand:
-		if c.endsRound(fate() == Answered) && !c.stopped {
-			c.sendHome(Step{command: ForgetCommand, Writes: true, Tidies: true}, &Decision{Commit: Commit{Attempt: c.decision.Attempt}})
-		}
+		left := r.UintUpTo(s.neighbours)
+		c.applied(s, fate(), left)
 	case LookCommand:
 		vote := readVote(&r)
 		c.looked(s.part, fate(), vote)
@@ -219,6 +212,7 @@ func (c *Coordinator) end(fate Fate, result Result) {
 	if c.known, c.fate, c.result = true, fate, result; c.awaited == 0 {
 		c.leavePlaces()
 	}
+	c.closeTicket()
 }
 
 func (r *Ruling) supersedes() bool { return r.Standing == Superseded || r.Standing == Outdated }
@@ -239,136 +233,49 @@ func (c *Coordinator) endsRound(ok bool) bool {
 	return c.awaited == 0
 }
 
-func (c *Coordinator) sendHome(s Step, d *Decision) {
-	s.Slot, s.Args = c.decision.Home, [][]byte{[]byte(s.command), c.request.Key, d.append(make([]byte, 0, 128))}
+// usualMessage is room for most of those that are no Decision.
+const usualMessage = 64
+
+func (c *Coordinator) sendHome(s Step, message []byte) {
+	s.Slot, s.Args = c.decision.Home, [][]byte{[]byte(s.command), c.request.Key, message}
 	c.steps = append(c.steps, s)
 }
 
-func (c *Coordinator) sendPart(s Step) {
+// tellHome sends a step that tidies, and names only the attempt.
+func (c *Coordinator) tellHome(s Step) {
+	s.Tidies = true
+	c.sendHome(s, c.decision.Attempt.Append(make([]byte, 0, usualMessage)))
+}
+
+// sendPart sends a step to the slot of its part, with the arguments that follow the key.
+func (c *Coordinator) sendPart(s Step, args ...[]byte) {
 	p := &c.parts[s.part]
-	key, about := c.request.Clauses[p.clauses[0]].Key, Part{Attempt: c.decision.Attempt, PartID: p.PartID, Insists: c.cannotMark, Age: c.now + s.After, Terms: c.request.Terms}
-	if s.command == PrepareCommand {
-		about.Insists = !c.OnlyReads()
-	}
-	if s.queues {
-		about.Turn = min(longestTurn, c.timeout-about.Age)
-	}
-	if s.command == ApplyCommand {
-		about.With = c.neighbours(p)
-	}
-	words := 0
-	if !s.Tidies {
-		if p.queued, c.askedAt = c.errand == Stay, about.Age; c.errand != NoErrand {
-			about.With = []uint64{uint64(c.errand), c.rank}
-		}
-		if p.sent = p.clauses; s.command == CheckCommand && c.errand == NoErrand && !c.refusing.pending && p.verbs == 1<<IfVersion|1<<Set {
-			// A SET fails only by a caller's mistake, which the prepare will find.
-			p.sent = slices.DeleteFunc(slices.Clone(p.sent), func(i int) bool { return c.request.Clauses[i].Verb == Set })
-		}
-		for _, i := range p.sent {
-			words += len(c.request.Clauses[i].words)
-		}
-		about.Room = p.vote.Size + max(c.request.Room-c.Needs(), 0)/len(c.parts)
-	}
-	s.Slot, s.Bytes = p.Slot, p.bytes
-	s.Args = append(make([][]byte, 0, 3+words), []byte(s.command), key, about.Append(make([]byte, 0, 48)))
-	for i := 0; i < len(p.sent) && !s.Tidies; i++ {
-		s.Args = append(s.Args, c.request.Clauses[p.sent[i]].words...)
-	}
+	s.Slot, s.Args = p.Slot, append(make([][]byte, 0, 2+len(args)), []byte(s.command), c.request.Clauses[p.clauses[0]].Key)
+	s.Args = append(s.Args, args...)
 	c.steps = append(slices.Grow(c.steps, len(c.parts)-s.part), s)
 }
 
-// neighbours returns the Numbers of the other parts in a part's ensemble.
-func (c *Coordinator) neighbours(p *part) (numbers []uint64) {
-	own := slot.Ensemble(p.Slot, c.request.Ensembles)
-	for _, other := range c.decision.Places {
-		if other != p.PartID && slot.Ensemble(other.Slot, c.request.Ensembles) == own {
-			numbers = append(numbers, other.Number)
-		}
+func (c *Coordinator) nameOf(i int) Part { return Part{c.decision.Attempt, c.parts[i].PartID} }
+
+// poll sends a part's clauses, as one step of the round.
+func (c *Coordinator) poll(s Step) {
+	p := &c.parts[s.part]
+	c.awaited++
+	p.queued, c.askedAt, s.Bytes = c.queuing == Stay, c.now+s.After, p.bytes
+	b := Ballot{Part: c.nameOf(s.part), Terms: c.request.Terms, Age: c.askedAt, Queuing: c.queuing, Rank: c.rank}
+	b.Room = p.vote.Size + max(c.request.Room-c.Needs(), 0)/len(c.parts)
+	if p.sent = p.clauses; s.command == CheckCommand && c.queuing == Unhindered && !c.refusing && p.verbs == 1<<IfVersion|1<<Set {
+		// A SET fails only by a caller's mistake, which the prepare will find.
+		p.sent = slices.DeleteFunc(slices.Clone(p.sent), func(i int) bool { return c.request.Clauses[i].Verb == Set })
 	}
-	return numbers
+	args := append(make([][]byte, 0, 32), b.Append(make([]byte, 0, usualMessage)))
+	for _, i := range p.sent {
+		args = append(args, c.request.Clauses[i].words...)
+	}
+	c.sendPart(s, args...)
 }
 
-// open begins an attempt.
-func (c *Coordinator) open() {
-	// In a sale most requests lose. They find that out here, before their marks can hold anybody up.
-	c.newAttempt(0, func(p *part) bool {
-		likely := p.clauses[0] == len(c.request.Clauses)-1 && c.lastTake().ExpectsSuccess()
-		return c.request.Keep > 0 && !c.closes && !likely && !c.refusing.pending
-	})
-}
-
-// newAttempt asks for a ticket, and meanwhile checks some of the parts.
-func (c *Coordinator) newAttempt(after time.Duration, checks func(*part) bool) {
-	id := c.decision.ID[:]
-	binary.LittleEndian.PutUint64(id, binary.LittleEndian.Uint64(id)+1)
-	c.decision.Places, c.decision.Result = nil, Result{}
-	c.sendHome(Step{command: OpenCommand, After: after}, &c.decision)
-	c.awaited = 1
-	for i := range c.parts {
-		p := &c.parts[i]
-		if p.tried, p.ready = checks(p), true; p.tried {
-			c.awaited++
-			c.sendPart(Step{command: CheckCommand, part: i, After: after})
-		}
-	}
-}
-
-func (c *Coordinator) lastTake() PlentyHint { return c.request.Plenty.hintFor(c.request) }
-
-func (c *Coordinator) opened(fate Fate, ruling Ruling) {
-	if fate == Answered && ruling.supersedes() {
-		c.endAs(ruling)
-	}
-	c.decision.Generation, c.decision.Epoch, c.decision.Until = ruling.Generation, ruling.Epoch, ruling.Until
-	c.openedAt, c.homeReserves = ruling.Now, ruling.Result.Failed == TakesReservations
-	c.afterReading(fate)
-}
-
-func (c *Coordinator) checked(i int, fate Fate, vote Vote) {
-	if fate != Answered {
-		vote = Vote{}
-	}
-	c.hear(&c.parts[i], vote)
-	c.afterReading(fate)
-}
-
-func (c *Coordinator) afterReading(fate Fate) {
-	if !c.endsRound(fate == Answered) {
-		return
-	}
-	switch refusal := c.refusal(); {
-	case c.known:
-		c.leavePlaces()
-	case c.stopped:
-		c.giveUp()
-	case !refusal.Applied():
-		c.leavePlaces()
-		c.refuse(refusal, false)
-	case c.refusing.reserved && c.parts[c.refusing.part].vote.Busy:
-		c.setBack()
-		c.checkAgain(c.pause())
-	case c.refusing.reserved:
-		c.startOver()
-	case c.refusing.pending:
-		c.reserve(0)
-	case c.isHeldUp():
-		c.waitToPrepare()
-	default:
-		c.prepare(0, len(c.parts), 0)
-	}
-}
-
-func (c *Coordinator) isHeldUp() bool {
-	for i := range c.parts {
-		if c.parts[i].isHeldUp() {
-			return true
-		}
-	}
-	return false
-}
-
-// prepare starts a round with those of some parts that have no marks.
+// prepare starts a round with those of some parts that have no marks. The attempt must have its ticket.
 func (c *Coordinator) prepare(from, to int, after time.Duration) {
 	if c.now+after >= c.timeout {
 		c.giveUp()
@@ -377,10 +284,9 @@ func (c *Coordinator) prepare(from, to int, after time.Duration) {
 	for i := range c.parts {
 		p := &c.parts[i]
 		if p.tried = from <= i && i < to && !p.marked; p.tried {
-			c.awaited++
 			c.numbered++
-			p.Number = c.numbered
-			c.sendPart(Step{command: PrepareCommand, part: i, Writes: true, After: after, queues: after > 0 || c.insists()})
+			p.Number, p.preparing = c.numbered, true
+			c.poll(Step{command: PrepareCommand, part: i, Writes: true, After: after})
 		}
 	}
 }
@@ -389,12 +295,10 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 	if fate != Answered {
 		vote = Vote{Busy: true}
 	}
-	if !c.OnlyReads() {
-		c.parts[i].copied, vote.Size = max(c.parts[i].copied, vote.Size), 0
-	}
-	c.parts[i].marked, c.parts[i].unanswered = !vote.Busy && vote.Applied(), fate != Answered
-	if c.hear(&c.parts[i], vote); fate == Unknown {
-		c.release(i, false)
+	p := &c.parts[i]
+	p.copied, p.marked = max(p.copied, vote.Copied), !vote.Busy && vote.Applied()
+	if c.hear(p, fate, vote); fate == Unknown {
+		c.release(i)
 	}
 	if !c.endsRound(fate != NotApplied) {
 		return
@@ -402,9 +306,7 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 	switch refusal := c.refusal(); {
 	case !refusal.Applied():
 		c.releaseAll()
-		c.refuse(refusal, true)
-	case c.Needs() > c.request.Room:
-		c.endCramped()
+		c.decide(refusal)
 	case c.stopped:
 		c.giveUp()
 	case c.isHeldUp():
@@ -413,7 +315,7 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 	case slices.ContainsFunc(c.parts, func(p part) bool { return !p.marked }):
 		c.prepare(0, len(c.parts), 0)
 	default:
-		c.place()
+		c.readPositions()
 	}
 }
 
@@ -432,16 +334,20 @@ func (c *Coordinator) refusal() (first Result) {
 
 // gather puts the votes together in the order of the clauses.
 func (c *Coordinator) gather() (all Result) {
-	votes := make([]*Result, len(c.request.Clauses))
+	owners := make([]*part, len(c.request.Clauses))
 	for i := range c.parts {
 		for _, clause := range c.parts[i].clauses {
-			votes[clause] = &c.parts[i].vote.Result
+			owners[clause] = &c.parts[i]
 		}
 	}
-	for i, vote := range votes {
-		verb := c.request.Clauses[i].Verb
+	for i, p := range owners {
+		verb, vote := c.request.Clauses[i].Verb, &p.vote
 		if verb.Writes() && len(vote.Versions) > 0 {
-			all.Versions, vote.Versions = append(all.Versions, vote.Versions[0]), vote.Versions[1:]
+			version := vote.Versions[0]
+			if version != 0 {
+				version = max(version, p.Position)
+			}
+			all.Versions, vote.Versions = append(all.Versions, version), vote.Versions[1:]
 		}
 		if verb.Finds() && len(vote.Found) > 0 {
 			all.Found, vote.Found = append(all.Found, vote.Found[0]), vote.Found[1:]
@@ -450,25 +356,23 @@ func (c *Coordinator) gather() (all Result) {
 	return all
 }
 
-func (c *Coordinator) release(i int, queues bool) {
+// release may be called only for a part that no commit lists, or ever will.
+func (c *Coordinator) release(i int) {
 	c.parts[i].marked = false
-	c.sendPart(Step{command: ReleaseCommand, part: i, Writes: true, Tidies: true, queues: queues})
+	c.tellPart(Step{command: ReleaseCommand, part: i, Writes: true, Bytes: c.parts[i].bytes})
 }
 
-// releaseAll may be called only for parts that no commit lists, or ever will.
-func (c *Coordinator) releaseAll() {
-	c.letGo(0, false)
-	c.leavePlaces()
-	c.dropRefusal()
-}
-
-// letGo releases such parts from one on, for a request that may want a turn at their keys.
-func (c *Coordinator) letGo(first int, queues bool) {
-	for i := first; i < len(c.parts); i++ {
+func (c *Coordinator) releaseMarks() {
+	for i := range c.parts {
 		if c.parts[i].marked {
-			c.release(i, queues)
+			c.release(i)
 		}
 	}
+}
+
+func (c *Coordinator) releaseAll() {
+	c.releaseMarks()
+	c.leavePlaces()
 }
 
 // usualCopies is what one command may copy. A request whose marks hold more is served if there is time. If not, it is not
@@ -483,78 +387,9 @@ func (c *Coordinator) giveUp() {
 	for i := range c.parts {
 		copied += c.parts[i].copied
 	}
-	switch c.releaseAll(); {
-	case c.OnlyReads() && c.now < c.timeout:
-		// Its sender may have no right to write, or the cluster no room.
-		c.cannotMark, c.looks = true, 0
-		c.look(0)
-	case copied > usualCopies && c.now > c.timeout/2:
+	if c.releaseAll(); copied > usualCopies && c.now > c.timeout/2 {
 		c.end(Answered, Result{Error: errManyCopies.Error()})
-	default:
+	} else {
 		c.end(NotApplied, Result{})
-	}
-}
-
-func (c *Coordinator) endCramped() {
-	c.releaseAll()
-	if c.end(Cramped, Result{}); c.Needs() > MaxRoom {
-		c.end(Answered, Result{Error: errLongValues.Error()})
-	}
-}
-
-func (c *Coordinator) decide(result Result) {
-	if result.Applied() || result.Failed == len(c.request.Clauses) {
-		c.lastTake().Note(result.Applied())
-	}
-	d := &c.decision
-	c.result, d.Result, d.Places = result, result, nil
-	d.Result.Found, d.Closes, d.By = nil, false, d.Until
-	for i := 0; i < len(c.parts) && result.Applied(); i++ {
-		d.Places, d.Closes = append(d.Places, c.parts[i].PartID), d.Closes || c.parts[i].vote.Closes
-		if lasts := c.parts[i].vote.Lasts; lasts > 0 {
-			// The ticket came before the vote. The margin is for the two clocks' rates.
-			d.By = min(d.By, c.openedAt+lasts-lasts/100)
-		}
-	}
-	switch {
-	case d.Keep == 0 && !result.Applied():
-		c.end(Answered, result)
-	case c.now >= c.timeout:
-		c.giveUp()
-	default:
-		c.sendHome(Step{command: DecideCommand, Writes: true, Decides: true}, d)
-	}
-}
-
-func (c *Coordinator) decided(fate Fate, ruling Ruling) {
-	c.doubted = c.doubted || fate == Unknown
-	// A commit that went unseen may have been applied and forgotten since. Then only its saved reply tells.
-	mayBeForgotten := c.doubted && c.now >= c.decision.Keep/2
-	switch pause := Pause(c.now, c.decision.Request()); {
-	case fate == Unknown && c.now+pause < c.timeout:
-		c.sendHome(Step{command: DecideCommand, Writes: true, Decides: true, After: pause}, &c.decision)
-	case fate != Answered && c.doubted, fate == Answered && ruling.Standing == Lost:
-		c.end(Unknown, Result{})
-	case fate != Answered:
-		c.giveUp()
-	case ruling.Standing == Accepted:
-		c.end(Answered, c.result)
-		c.awaited = len(c.decision.Places)
-		for i := range c.decision.Places {
-			c.sendPart(Step{command: ApplyCommand, part: i, Writes: true, Tidies: true})
-		}
-	case mayBeForgotten:
-		c.releaseAll()
-		c.end(Unknown, Result{})
-	case ruling.supersedes():
-		c.releaseAll()
-		c.endAs(ruling)
-	default:
-		c.releaseAll()
-		c.doubted = false
-		c.open()
-	}
-	if c.fate == Unknown && c.OnlyReads() {
-		c.fate = NotApplied
 	}
 }

@@ -20,8 +20,7 @@ func (c *Coordinator) look(after time.Duration) {
 	for i := range c.parts {
 		p := &c.parts[i]
 		if p.tried = !partial || c.mustAsk(p); p.tried {
-			c.awaited++
-			c.sendPart(Step{command: LookCommand, part: i, After: after})
+			c.poll(Step{command: LookCommand, part: i, After: after})
 		}
 	}
 }
@@ -32,7 +31,7 @@ const patientLooks = 3
 func (c *Coordinator) looked(i int, fate Fate, vote Vote) {
 	p := &c.parts[i]
 	c.changed = c.changed || vote.Busy || !bytes.Equal(vote.Stamps, p.vote.Stamps)
-	switch c.hear(p, vote); {
+	switch c.hear(p, fate, vote); {
 	case !c.endsRound(fate == Answered):
 	case c.Needs() > c.request.Room:
 		c.endCramped()
@@ -50,14 +49,15 @@ func (c *Coordinator) lookAgain() {
 	if busy || c.looks > 1 {
 		c.setBack()
 	}
-	switch {
-	case c.looks >= patientLooks && !c.cannotMark && slices.ContainsFunc(c.parts, func(p part) bool { return !p.hasPosition }):
-		// A leader of release 0.3 has no queue, so the keys get checks.
-		c.leavePlaces()
-		c.open()
-	case busy || c.looks > patientLooks && c.looks%patientLooks == 0:
+	if busy || c.looks > patientLooks && c.looks%patientLooks == 0 {
 		c.look(c.pause())
-	default:
+	} else {
 		c.look(0)
+	}
+}
+
+func (c *Coordinator) endCramped() {
+	if c.end(Cramped, Result{}); c.Needs() > MaxRoom {
+		c.end(Answered, Result{Error: errLongValues.Error()})
 	}
 }

@@ -10,22 +10,32 @@ import (
 )
 
 // A Coordinator sends these commands. Each has a key by which it is routed and its sender's rights are checked, and
-// each replies with one string.
+// each replies with one string, which is empty unless this says otherwise.
 const (
-	// OpenCommand, with the request's key and a Decision that has no Result yet, replies with a Ruling. It only reads.
+	// OpenCommand, with the request's key and an Opening, replies with a Ruling. It writes nothing.
 	OpenCommand = "tutti.open"
-	// CheckCommand is like PrepareCommand, but only reads, to find out whether a check fails.
-	CheckCommand = "tutti.check"
-	// PrepareCommand, with a key, a Part and clauses, replies with a Vote.
-	PrepareCommand = "tutti.prepare"
-	// DecideCommand, with the request's key and a Decision, replies with a Ruling.
+	// KeepCommand and CloseCommand, with that key and an Attempt, renew its ticket and drop it. They write nothing.
+	KeepCommand, CloseCommand = "tutti.keep", "tutti.close"
+	// DecideCommand, with that key and a Decision, replies with a Ruling.
 	DecideCommand = "tutti.decide"
-	// ApplyCommand and ReleaseCommand, with a key and a Part, take that part's marks away.
-	ApplyCommand, ReleaseCommand = "tutti.apply", "tutti.release"
-	// ForgetCommand, with the request's key and a Decision, deletes a commit whose parts have all been applied.
+	// ForgetCommand, with that key and an Attempt, deletes a commit whose parts have all been applied.
 	ForgetCommand = "tutti.forget"
-	// LookCommand, with a key, a Part and clauses that only read, replies with a Vote that has Stamps.
+
+	// PrepareCommand, with a key, a Ballot and clauses, replies with a Vote.
+	PrepareCommand = "tutti.prepare"
+	// CheckCommand is like PrepareCommand, but only reads, to find out whether a clause fails.
+	CheckCommand = "tutti.check"
+	// LookCommand is like CheckCommand for clauses that only read. Its Vote has Stamps.
 	LookCommand = "tutti.look"
+	// RenewCommand, with a key and a Part, keeps its marks and its place in the queue. It replies with a bool, which is
+	// set while the part's prepare waits to commit. LeaveCommand gives the place up. They write nothing.
+	RenewCommand, LeaveCommand = "tutti.renew", "tutti.leave"
+	// PositionCommand, with only a key, replies with the last committed seq of its ensemble.
+	PositionCommand = "tutti.position"
+	// ApplyCommand, with a key and a Settlement, replies with how many of the last parts in that it has had no room for.
+	ApplyCommand = "tutti.apply"
+	// ReleaseCommand, with a key and a Part, takes that part's marks away.
+	ReleaseCommand = "tutti.release"
 )
 
 // Attempt is one try at a request.
@@ -34,22 +44,24 @@ type Attempt struct {
 	ID [16]byte
 	// Home is the slot of the request's key, where the attempt is decided.
 	Home int
-	// Generation, Epoch and Until are the ticket that it got there.
+	// Generation is that of the home's ensemble when it gave the ticket.
 	Generation uint32
-	Epoch      uint64
-	Until      int64
 }
 
 // Request returns the half of the ID that all the attempts of one coordinator share.
 func (a Attempt) Request() uint64 { return binary.LittleEndian.Uint64(a.ID[8:]) }
 
-func (a Attempt) append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, a.ID[:]), a.Home), a.Generation)
-	return codec.AppendInt(codec.AppendUint(b, a.Epoch), a.Until)
+// Try returns the other half, which rises by one with each of those.
+func (a Attempt) Try() uint64 { return binary.LittleEndian.Uint64(a.ID[:8]) }
+
+// Append encodes a.
+func (a Attempt) Append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, a.ID[:]), a.Home), a.Generation)
 }
 
-func readAttempt(r *codec.Reader) Attempt {
-	return Attempt{readID(r), r.UintUpTo(slot.Count - 1), uint32(r.Uint()), r.Uint(), r.Int()}
+// ReadAttempt decodes what Attempt.Append wrote.
+func ReadAttempt(r *codec.Reader) Attempt {
+	return Attempt{readID(r), r.UintUpTo(slot.Count - 1), uint32(r.Uint())}
 }
 
 func readID(r *codec.Reader) (id [16]byte) {
@@ -69,48 +81,68 @@ func (p PartID) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(b, p.Slot), p.Number)
 }
 
-func readPlace(r *codec.Reader) PartID { return PartID{r.UintUpTo(slot.Count - 1), r.Uint()} }
+func readPartID(r *codec.Reader) PartID { return PartID{r.UintUpTo(slot.Count - 1), r.Uint()} }
 
-// Part is what an attempt does in one slot.
+// Part names what an attempt does in one slot.
 type Part struct {
 	Attempt
 	PartID
-	// Room is its share of the request's.
-	Room int
-	// Insists is set in a look that has too often found its keys changed. In a prepare, it asks for the Size of the marks.
-	Insists bool
-	// With, once it is committed, has the Numbers of all in its ensemble that may still have to be applied. Until then it has the Errand.
-	With []uint64
-	// Age is how long ago its request began. Turn stands in for Stay if the coordinator or the leader is of release 0.3. It is for how
-	// long the request wants to be next at a key which it finds busy, or at the keys which it releases.
-	Age, Turn time.Duration
-	// Terms is the request's, in a step that has clauses.
-	Terms Terms
 }
-
-const longestTurn = 300 * time.Millisecond
 
 // Name is the id under which the part is stored.
 func (p Part) Name() []byte {
 	return codec.AppendUint(append(make([]byte, 0, 24), p.ID[:]...), p.Number)
 }
 
-// AppendNote encodes p as it is stored, which is without its Terms. ReadPart gets the rest from that too.
-func (p Part) AppendNote(b []byte) []byte {
-	b = appendNumbers(codec.AppendBool(codec.AppendUint(p.PartID.append(p.Attempt.append(b)), p.Room), p.Insists), p.With)
-	return codec.AppendInt(codec.AppendInt(b, p.Age), p.Turn)
-}
-
 // Append encodes p.
-func (p Part) Append(b []byte) []byte {
-	return codec.AppendBool(codec.AppendBool(p.AppendNote(b), p.Terms.Conditional), p.Terms.Guards)
-}
+func (p Part) Append(b []byte) []byte { return p.PartID.append(p.Attempt.Append(b)) }
 
 // ReadPart decodes what Part.Append wrote.
-func ReadPart(r *codec.Reader) Part {
-	p := Part{readAttempt(r), readPlace(r), r.UintUpTo(math.MaxInt), r.Bool(), readNumbers(r), time.Duration(r.Int()), time.Duration(r.Int()), Terms{r.Bool(), r.Bool()}}
-	r.Require(len(p.With) <= MaxSlots && p.Turn <= longestTurn)
-	return p
+func ReadPart(r *codec.Reader) Part { return Part{ReadAttempt(r), readPartID(r)} }
+
+// A Ballot goes with the clauses that a slot is to vote on.
+type Ballot struct {
+	Part
+	Terms Terms
+	// Room is the part's share of the request's.
+	Room int
+	// Age is how long ago the request began.
+	Age time.Duration
+	// Rank is the request's in every queue, or zero if it has none yet.
+	Queuing Queuing
+	Rank    uint64
+}
+
+// Append encodes b.
+func (b *Ballot) Append(to []byte) []byte {
+	to = codec.AppendBool(codec.AppendBool(b.Part.Append(to), b.Terms.Conditional), b.Terms.Guards)
+	return codec.AppendUint(codec.AppendUint(codec.AppendInt(codec.AppendUint(to, b.Room), b.Age), b.Queuing), b.Rank)
+}
+
+// ReadBallot decodes what Ballot.Append wrote.
+func ReadBallot(r *codec.Reader) Ballot {
+	return Ballot{ReadPart(r), Terms{r.Bool(), r.Bool()}, r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint()}
+}
+
+// A Settlement names a part that is to be applied.
+type Settlement struct {
+	Part
+	// With has the Numbers of other parts of its commit, which are applied too if they are in the same ensemble.
+	With []uint64
+	// Position is that of the CommittedPart.
+	Position uint64
+}
+
+// Append encodes s.
+func (s *Settlement) Append(b []byte) []byte {
+	return codec.AppendUint(appendNumbers(s.Part.Append(b), s.With), s.Position)
+}
+
+// ReadSettlement decodes what Settlement.Append wrote.
+func ReadSettlement(r *codec.Reader) Settlement {
+	s := Settlement{ReadPart(r), readNumbers(r), r.Uint()}
+	r.Require(len(s.With) <= MaxSlots)
+	return s
 }
 
 func appendNumbers(b []byte, numbers []uint64) []byte {
@@ -132,33 +164,46 @@ func readNumbers(r *codec.Reader) []uint64 {
 // Commit is an attempt with the parts that it consists of. Any other part of it is to be released.
 type Commit struct {
 	Attempt
-	Places []PartID
+	Parts []CommittedPart
+	// DecidedAt is the write at the home that first stored it, or zero if that is not known.
+	DecidedAt uint64
 }
 
-// Numbers returns those of its places.
-func (c Commit) Numbers() []uint64 {
-	numbers := make([]uint64, len(c.Places))
-	for i, p := range c.Places {
-		numbers[i] = p.Number
+// A CommittedPart is one of those.
+type CommittedPart struct {
+	PartID
+	// Position is the write of its ensemble at which the request takes effect, or zero if nobody has asked for that. All
+	// the parts in one ensemble have the same.
+	Position uint64
+}
+
+// Settlement returns the one that applies a part, given the part's index.
+func (c *Commit) Settlement(i int) Settlement {
+	s := Settlement{Part: Part{c.Attempt, c.Parts[i].PartID}, Position: c.Parts[i].Position}
+	for j, other := range c.Parts {
+		if j != i {
+			s.With = append(s.With, other.Number)
+		}
 	}
-	return numbers
+	return s
 }
 
 // Append encodes c.
 func (c Commit) Append(b []byte) []byte {
-	b = codec.AppendUint(c.Attempt.append(b), len(c.Places))
-	for _, p := range c.Places {
-		b = p.append(b)
+	b = codec.AppendUint(c.Attempt.Append(b), len(c.Parts))
+	for _, p := range c.Parts {
+		b = codec.AppendUint(p.append(b), p.Position)
 	}
-	return b
+	return codec.AppendUint(b, c.DecidedAt)
 }
 
 // ReadCommit decodes what Commit.Append wrote.
 func ReadCommit(r *codec.Reader) Commit {
-	c := Commit{readAttempt(r), make([]PartID, r.UintUpTo(MaxSlots))}
-	for i := range c.Places {
-		c.Places[i] = readPlace(r)
+	c := Commit{Attempt: ReadAttempt(r), Parts: make([]CommittedPart, r.UintUpTo(MaxSlots))}
+	for i := range c.Parts {
+		c.Parts[i] = CommittedPart{readPartID(r), r.Uint()}
 	}
+	c.DecidedAt = r.Uint()
 	return c
 }
 
@@ -209,58 +254,126 @@ func ReadResult(r *codec.Reader) Result {
 	return result
 }
 
-// Vote is a slot's answer to its clauses. It has marked their keys only if it is not Busy, and they are Applied.
+// Vote is a slot's answer to its clauses. A prepare has marked their keys only if it is not Busy, and they are Applied.
 type Vote struct {
-	// Busy means that another request is in the way. Next means that none is waiting ahead of it.
-	Busy, Next bool
+	// Busy means that another request is in the way, or that the values exceed the Ballot's Room.
+	Busy bool
 	Result
-	// Stamps differs between two looks if any of the keys was written between them.
+	// Turn is zero if it has marked its keys, or if a clause has failed.
+	Turn Turn
+
+	// These are for a look. Stamps differs between two if any of the keys was written between them. Size is that of the values.
 	Stamps []byte
-	// Size is that of the values that it has read. If those exceed the part's Room, they are left out and it is Busy.
-	// For a prepare that Insists, it is that of the values that the marks have copied.
-	Size int
-	// Closes is set if it has marked a key to be deleted, or to lose its timer.
+	Size   int
+
+	// The rest is for a prepare that has marked its keys. Copied is the size of the values that the marks hold.
+	Copied int
+	// Closes is set if a key is to be deleted, or to lose its timer.
 	Closes bool
+	// Watched is set if a key is to change, and the ensemble has a subscriber. The part then needs a Position.
+	Watched bool
 	// Lasts, unless zero, is how many microseconds the first timer among its keys had left.
 	Lasts int64
 }
 
 // Append encodes v.
 func (v *Vote) Append(b []byte) []byte {
-	b = codec.AppendBytes(v.Result.Append(codec.AppendBool(codec.AppendBool(b, v.Busy), v.Next)), v.Stamps)
-	return codec.AppendInt(codec.AppendBool(codec.AppendUint(b, v.Size), v.Closes), v.Lasts)
+	b = v.Turn.append(v.Result.Append(codec.AppendBool(b, v.Busy)))
+	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, v.Stamps), v.Size), v.Copied)
+	return codec.AppendInt(codec.AppendBool(codec.AppendBool(b, v.Closes), v.Watched), v.Lasts)
 }
 
 func readVote(r *codec.Reader) Vote {
-	return Vote{r.Bool(), r.Bool(), ReadResult(r), r.Bytes(), r.UintUpTo(math.MaxInt / MaxSlots), r.Bool(), r.Int()}
+	const mostBytes = math.MaxInt / MaxSlots
+	return Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes), r.Bool(), r.Bool(), r.Int()}
 }
 
-// Decision is what a coordinator asks its home to store. It has no places if the Result is not Applied.
-type Decision struct {
-	Commit
+// Saving is how a request's reply is saved under its key. It is zero if the reply is not.
+type Saving struct {
 	Fingerprint [16]byte
 	Keep        time.Duration
-	Result      Result
-	// Closes is set if any Vote has it. Caller, unless zero, tells a gateway's callers apart.
-	Closes bool
-	Caller uint32
-	// By is the time on the home's elapsed clock from which it must not commit. A marked key cannot end, but
-	// others that share its timer can, so the request must take effect before any of its keys is due.
-	By int64
-	// LastLoss is the Request's, and is saved with the Result.
+	// LastLoss is the Request's.
 	LastLoss uint32
 }
 
-func (d *Decision) append(b []byte) []byte {
-	b = d.Result.Append(codec.AppendInt(codec.AppendBytes(d.Commit.Append(b), d.Fingerprint[:]), d.Keep))
-	return codec.AppendUint(codec.AppendInt(codec.AppendUint(codec.AppendBool(b, d.Closes), d.Caller), d.By), d.LastLoss)
+func (s *Saving) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendInt(codec.AppendBytes(b, s.Fingerprint[:]), s.Keep), s.LastLoss)
 }
 
-// ReadDecision decodes one.
+func readSaving(r *codec.Reader) Saving {
+	s := Saving{readID(r), time.Duration(r.Int()), uint32(r.Uint())}
+	r.Require(s.Keep >= 0 && s.Keep <= MaxKeep)
+	return s
+}
+
+// An Opening asks for a ticket. Its Attempt has no Generation yet.
+type Opening struct {
+	Attempt
+	Saving
+}
+
+// Append encodes o.
+func (o *Opening) Append(b []byte) []byte { return o.Saving.append(o.Attempt.Append(b)) }
+
+// ReadOpening decodes what Opening.Append wrote.
+func ReadOpening(r *codec.Reader) Opening { return Opening{ReadAttempt(r), readSaving(r)} }
+
+// A Ticket lets an attempt commit for as long as the home's leader keeps it. No two are equal.
+type Ticket struct {
+	// Epoch is the number of that leader's.
+	Epoch, Number uint64
+}
+
+func (t Ticket) append(b []byte) []byte {
+	return codec.AppendFixed(codec.AppendUint(b, t.Epoch), t.Number)
+}
+
+func readTicket(r *codec.Reader) Ticket { return Ticket{r.Uint(), r.Fixed()} }
+
+// Decision is what a coordinator asks its home to store. It has no parts if the Result is not Applied.
+type Decision struct {
+	Commit
+	Saving
+	Ticket Ticket
+	Result Result
+	// Closes is set if any Vote has it. Caller, unless zero, tells a gateway's callers apart.
+	Closes bool
+	Caller uint32
+	// Within, unless zero, is for how many microseconds after its ticket it may commit. A marked key cannot end, but
+	// others that share its timer can, so the request must take effect before any of its keys is due.
+	Within int64
+	// PeriodBits is for a refusal. The home may turn that down unless it comes in the same period as its ticket, of
+	// two to this power of microseconds.
+	PeriodBits int
+}
+
+// DecidingWrite stands for the seq of the write that stores a Decision, among that Decision's positions and versions.
+const DecidingWrite = math.MaxUint64
+
+// Resolve puts that seq in its place.
+func (d *Decision) Resolve(seq uint64) {
+	d.DecidedAt = seq
+	for i := range d.Parts {
+		if d.Parts[i].Position == DecidingWrite {
+			d.Parts[i].Position = seq
+		}
+	}
+	for i, version := range d.Result.Versions {
+		if version == DecidingWrite {
+			d.Result.Versions[i] = seq
+		}
+	}
+}
+
+// Append encodes d.
+func (d *Decision) Append(b []byte) []byte {
+	b = d.Result.Append(d.Ticket.append(d.Saving.append(d.Commit.Append(b))))
+	return codec.AppendUint(codec.AppendInt(codec.AppendUint(codec.AppendBool(b, d.Closes), d.Caller), d.Within), d.PeriodBits)
+}
+
+// ReadDecision decodes what Decision.Append wrote.
 func ReadDecision(r *codec.Reader) Decision {
-	d := Decision{ReadCommit(r), readID(r), time.Duration(r.Int()), ReadResult(r), r.Bool(), uint32(r.Uint()), r.Int(), uint32(r.Uint())}
-	r.Require(d.Keep >= 0 && d.Keep <= MaxKeep)
-	return d
+	return Decision{ReadCommit(r), readSaving(r), readTicket(r), ReadResult(r), r.Bool(), uint32(r.Uint()), r.Int(), r.UintUpTo(math.MaxUint8)}
 }
 
 // Standing is how an attempt stands at its home.
@@ -269,6 +382,8 @@ type Standing uint8
 const (
 	// Begun means that it has a ticket.
 	Begun Standing = iota
+	// Deferred means that it gets none for now, since somebody else has the request's key or waits for it, or memory is short.
+	Deferred
 	// Accepted means that its Decision is stored.
 	Accepted
 	// Superseded means that the request has a Result already, and that this attempt will never commit.
@@ -278,28 +393,29 @@ const (
 	Outdated
 	// Aborted means that it will never commit, though another may.
 	Aborted
-	// Lost means that the home cannot tell, and will have its parts applied.
+	// Lost means that the home's data has been given up since the ticket, so that only an operator can tell.
 	Lost
 )
 
 // Ruling is the home's answer.
 type Ruling struct {
-	Standing   Standing
+	Standing Standing
+	// Generation and Ticket are for Begun.
 	Generation uint32
-	Epoch      uint64
-	Until      int64
-	// Now is what the home's elapsed clock showed when it gave the ticket.
-	Now    int64
+	Ticket     Ticket
+	// DecidedAt is the Commit's, for Accepted.
+	DecidedAt uint64
+	// Result is for Superseded.
 	Result Result
 }
 
 // Append encodes r.
 func (r *Ruling) Append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, r.Standing), r.Generation), r.Epoch)
-	return r.Result.Append(codec.AppendInt(codec.AppendInt(b, r.Until), r.Now))
+	b = r.Ticket.append(codec.AppendUint(codec.AppendUint(b, r.Standing), r.Generation))
+	return r.Result.Append(codec.AppendUint(b, r.DecidedAt))
 }
 
 // ReadRuling decodes what Ruling.Append wrote.
 func ReadRuling(r *codec.Reader) Ruling {
-	return Ruling{Standing(r.UintUpTo(int(Lost))), uint32(r.Uint()), r.Uint(), r.Int(), r.Int(), ReadResult(r)}
+	return Ruling{Standing(r.UintUpTo(int(Lost))), uint32(r.Uint()), readTicket(r), r.Uint(), ReadResult(r)}
 }

@@ -1,6 +1,6 @@
 // Package basket is CAS.DO as its sender sees it: the request, and the Coordinator that takes one through several slots.
 // It does no I/O, so the Go client, the gateway and the simulator all run this code. Package participant is the
-// ensembles' side, and journal/across-slots.md has the argument for safety.
+// ensembles' side, and docs/protocol.md has the argument for safety.
 package basket
 
 import (
@@ -111,7 +111,7 @@ type Request struct {
 	Caller uint32
 	// Plenty, unless nil, is what its sender knows of pools.
 	Plenty *Plenty
-	// Ensembles is how many the cluster has, or zero if its sender does not know.
+	// Ensembles is how many the cluster has, which a Coordinator must be told.
 	Ensembles int
 	// LastLoss is the generation in which, by the name that its sender has for the cluster, data was last given up.
 	LastLoss uint32

@@ -12,30 +12,19 @@ import (
 // clock, and only so many can be ahead of it. It prepares when every slot has said that it would succeed there. Only one
 // of those ahead can still spoil that, so the first always gets through, however long a write takes.
 
-// An Errand is what a step that has clauses does about its request's place in the slot's queue.
-type Errand uint8
+// Queuing is what a step that has clauses does about its request's place in the slot's queue.
+type Queuing uint8
 
 const (
-	// NoErrand is that of a request that has met nobody yet.
-	NoErrand Errand = iota
+	// Unhindered is that of a request that has met nobody yet.
+	Unhindered Queuing = iota
 	// Ask takes no place. Stay takes one or keeps it, unless the step marks its keys or a clause fails.
 	Ask
 	Stay
-	// Renew and Leave are for a check, which then does nothing else. Renew keeps the place and the marks, if there are any.
-	Renew
-	Leave
 )
 
-// Errand returns that of a step that has clauses, and its request's rank or zero. They are sent as With, which release 0.3 ignores there.
-func (p *Part) Errand() (_ Errand, rank uint64) {
-	if len(p.With) != 2 {
-		return NoErrand, 0
-	}
-	return Errand(p.With[0]), p.With[1]
-}
-
-// Position is where a request is, or would be, in a slot's queue.
-type Position struct {
+// A Turn is where a request is, or would be, in a slot's queue.
+type Turn struct {
 	// Ahead is about how many must go before it may mark its keys, and LastRank is that of the last who waits for any of them.
 	Ahead    int
 	LastRank uint64
@@ -45,18 +34,12 @@ type Position struct {
 	SyncTime time.Duration
 }
 
-// SetPosition is for a vote that has marked nothing. It is sent as Versions, which release 0.3 ignores there.
-func (v *Vote) SetPosition(at Position) {
-	if v.Next, v.Versions = at.Ahead == 0, []uint64{uint64(at.Ahead), at.LastRank, 0, uint64(at.SyncTime)}; at.Stalled {
-		v.Versions[2] = 1
-	}
+func (t Turn) append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendBool(codec.AppendUint(codec.AppendUint(b, t.Ahead), t.LastRank), t.Stalled), t.SyncTime)
 }
 
-func (v *Vote) position() (_ Position, known bool) {
-	if len(v.Versions) != 4 {
-		return Position{}, false
-	}
-	return Position{int(min(v.Versions[0], 1<<20)), v.Versions[1], v.Versions[2] != 0, time.Duration(uint32(v.Versions[3]))}, true
+func readTurn(r *codec.Reader) Turn {
+	return Turn{r.UintUpTo(1 << 20), r.Uint(), r.Bool(), time.Duration(r.Int())}
 }
 
 // waiting is a Coordinator's part in the queues.
@@ -64,47 +47,38 @@ type waiting struct {
 	// setbacks counts the rounds that others have held up, of which the first ended at since. Of those, spoiled were prepares.
 	setbacks, spoiled int
 	since             time.Duration
-	// rank is zero until it has taken places. LastRank is the highest that any Position has had.
+	// rank is zero until it has taken places. LastRank is the highest that any Turn has had.
 	rank, lastRank uint64
-	// askedAt is when the last round was sent.
+	// askedAt is when the last round was sent, and queuing is that round's.
 	askedAt time.Duration
-	// errand is that of the round under way.
-	errand Errand
-	// awaitedSlots counts those that it has begun to prepare alone.
-	awaitedSlots int
+	queuing Queuing
 	// renewals counts those that are under way. Since the last were sent, the request has been seen to get on if moves is set.
 	renewals int
 	moves    bool
+	// idle counts the calls of Renew since it was last seen to, and unkept those since its ticket was last asked for or renewed.
+	idle, unkept int
 }
 
 // standing is a part's.
 type standing struct {
-	// Position is that of its last vote, if that hasPosition. Release 0.3 gives none.
-	Position
-	hasPosition bool
 	// queued is set if it may have a place, and ready if it was last told that it could prepare.
 	queued, ready bool
-	// alone is set while prepareAlone waits for it, and unanswered if its last prepare had no vote.
-	alone, unanswered bool
+	// unanswered is set if its last step had no vote, and preparing while that of a prepare is awaited.
+	unanswered, preparing bool
 }
 
-func (p *part) isHeldUp() bool { return p.tried && (p.vote.Busy || p.Ahead > 0) }
+func (p *part) isHeldUp() bool { return p.tried && (p.vote.Busy || p.vote.Turn.Ahead > 0) }
+
+func (c *Coordinator) isHeldUp() bool {
+	return slices.ContainsFunc(c.parts, func(p part) bool { return p.isHeldUp() })
+}
 
 // hear takes in a part's vote.
-func (c *Coordinator) hear(p *part, vote Vote) {
-	wasNext := p.vote.Next
-	p.vote, p.Position, p.hasPosition = vote, Position{}, false
-	if p.marked || !vote.Applied() {
-		p.queued = false
-	} else {
-		p.Position, p.hasPosition = vote.position()
-	}
-	if p.alone && vote.Next && !wasNext {
-		c.since = c.now
-	}
-	p.alone = p.alone && vote.Busy && !p.hasPosition
-	p.ready = !p.isHeldUp() && !p.Stalled
-	c.lastRank = max(c.lastRank, p.LastRank)
+func (c *Coordinator) hear(p *part, fate Fate, vote Vote) {
+	p.vote, p.unanswered, p.preparing = vote, fate != Answered, false
+	p.queued = p.queued && !p.marked && vote.Applied()
+	p.ready = vote.Applied() && !p.isHeldUp() && !vote.Turn.Stalled
+	c.lastRank = max(c.lastRank, vote.Turn.LastRank)
 }
 
 // politeRounds is how many setbacks a request has before it takes places. In a sale most that meet a mark are about to
@@ -116,104 +90,89 @@ func (c *Coordinator) setBack() {
 	if c.setbacks++; c.setbacks == 1 {
 		c.since = c.now
 	}
-	switch stalled := slices.ContainsFunc(c.parts, func(p part) bool { return p.tried && p.Stalled }); {
+	// Whoever has the request's key may be behind it in one of the queues.
+	switch stalled := c.deferred || slices.ContainsFunc(c.parts, func(p part) bool { return p.tried && p.vote.Turn.Stalled }); {
 	case stalled || c.setbacks <= politeRounds && c.spoiled == 0:
 		c.leavePlaces()
 	case c.rank == 0:
-		c.errand, c.rank = Stay, c.lastRank+1
+		c.queuing, c.rank = Stay, c.lastRank+1
 	default:
-		c.errand = Stay
+		c.queuing = Stay
 	}
 }
 
 // mustAsk reports whether a part is in the next round of waiting.
-func (c *Coordinator) mustAsk(p *part) bool { return !p.ready || c.errand == Stay && !p.queued }
+func (c *Coordinator) mustAsk(p *part) bool { return !p.ready || c.queuing == Stay && !p.queued }
 
-// waitToPrepare follows a round of checks or prepares in which some part was held up.
+// waitToPrepare follows a round in which the home or some part has held the request up.
 func (c *Coordinator) waitToPrepare() {
 	c.setBack()
-	if !slices.ContainsFunc(c.parts, func(p part) bool { return p.isHeldUp() && p.hasPosition }) {
-		c.prepareAlone(slices.IndexFunc(c.parts, func(p part) bool { return p.isHeldUp() }))
-	} else if c.letGo(0, false); c.now+c.pause() >= c.timeout-c.timeout/8 {
+	c.releaseMarks()
+	switch {
+	case !c.deferred && !slices.ContainsFunc(c.parts, func(p part) bool { return p.isHeldUp() && !p.unanswered }):
+		// The slot may be unable to commit. Only a prepare can tell when it is ready, and the others must stay free meanwhile.
+		i := slices.IndexFunc(c.parts, func(p part) bool { return p.isHeldUp() })
+		c.leavePlaces()
+		c.prepare(i, i+1, c.pause())
+	case c.now+c.pause() >= c.timeout-c.timeout/8:
 		// In a long queue, the next is always one whose time is nearly up. If that ran out half-way, it would leave its marks for the cluster to settle.
 		c.giveUp()
-	} else {
+	default:
 		c.newAttempt(c.pause(), c.mustAsk)
 	}
 }
 
-// prepareAlone waits for a slot that has given no Position, so that only a prepare can tell when it is ready. Either that cannot
-// commit, and the others must stay free meanwhile, or its leader is of release 0.3, whose slots are taken in ascending order.
-func (c *Coordinator) prepareAlone(i int) {
-	p, first := &c.parts[i], i
-	if p.unanswered {
-		c.leavePlaces()
-	}
-	if p.unanswered || p.alone && !p.vote.Next {
-		first = 0
-	}
-	c.letGo(first, c.insists())
-	if !p.alone {
-		p.alone, c.awaitedSlots = true, c.awaitedSlots+1
-	}
-	c.prepare(i, i+1, c.pause())
-}
-
-// insists reports whether the request wants a turn in all its slots of release 0.3 at once.
-func (c *Coordinator) insists() bool { return c.awaitedSlots > 2 }
-
-// sendErrand sends a check that does nothing else.
-func (c *Coordinator) sendErrand(i int, errand Errand) {
-	p := &c.parts[i]
-	// A part that was never prepared has the reservation's number, whose mark is no sign of progress.
-	c.sendErrandTo(p.PartID, c.request.Clauses[p.clauses[0]].Key, Step{errand: errand, awaits: !p.marked && p.Number != Reservation})
-}
-
-func (c *Coordinator) sendErrandTo(at PartID, key []byte, s Step) {
-	about := Part{Attempt: c.decision.Attempt, PartID: at, With: []uint64{uint64(s.errand), c.rank}}
-	s.Slot, s.Tidies, s.Args = at.Slot, true, [][]byte{[]byte(CheckCommand), key, about.Append(nil), []byte(verbs[Exists].name), key}
-	c.steps = append(c.steps, s)
+// tellPart sends a step that tidies, and names only its part.
+func (c *Coordinator) tellPart(s Step) {
+	s.Tidies = true
+	c.sendPart(s, c.nameOf(s.part).Append(make([]byte, 0, usualMessage)))
 }
 
 func (c *Coordinator) leavePlaces() {
 	for i := range c.parts {
 		if p := &c.parts[i]; p.queued {
 			p.queued = false
-			c.sendErrand(i, Leave)
+			c.tellPart(Step{command: LeaveCommand, part: i})
 		}
 	}
 	if c.setbacks > 0 {
-		c.errand = Ask
+		c.queuing = Ask
 	}
 }
 
 // RenewEvery is how often Coordinator.Renew must be called. The cluster waits at least three times as long.
 const RenewEvery = 100 * time.Millisecond
 
-// Renew returns the steps that keep the request's places and marks, so that it may take as long as its slowest write.
-// There are none unless it is getting on, and all its slots and its home have answered the last. So if one of those
-// is down, or a step is lost, the cluster frees the keys in the others as if the coordinator had died.
+// Renew returns the steps that keep the request's ticket, places and marks, so that it may take as long as its slowest write.
+//
+// They are kept only if the request is getting on, and all its slots have answered the last round. If one of those
+// or its home is down, or a step or a reply is lost, the cluster frees the keys in the others as if the coordinator had died.
+// The ticket is kept a little longer, since a check that waits for a slow commit shows no progress.
 func (c *Coordinator) Renew() []Step {
-	holds := slices.ContainsFunc(c.parts, func(p part) bool { return p.queued || p.marked })
-	if c.steps = nil; c.known || c.renewals > 0 || !c.moves || !holds || slices.ContainsFunc(c.parts, func(p part) bool { return p.alone }) {
+	const longestIdle = 4
+	if c.steps, c.idle, c.unkept = nil, c.idle+1, c.unkept+1; c.known {
 		return nil
 	}
-	for i := range c.parts {
-		c.sendErrand(i, Renew)
+	holds := func(p part) bool { return p.queued || p.marked || p.preparing && c.idle >= longestIdle }
+	all := c.renewals == 0 && c.moves && slices.ContainsFunc(c.parts, holds)
+	if !c.OnlyReads() && c.unkept > 1 && c.idle <= longestIdle {
+		c.unkept = 0
+		c.tellHome(Step{command: KeepCommand})
 	}
-	if c.refusing.reserved && !c.refusing.pending {
-		c.sendErrandTo(PartID{c.decision.Home, Reservation}, c.request.Key, Step{errand: Renew})
+	if all {
+		for i := range c.parts {
+			c.tellPart(Step{command: RenewCommand, part: i})
+		}
+		c.renewals, c.moves = len(c.parts), false
 	}
-	c.sendHome(Step{command: OpenCommand, Tidies: true, errand: Renew}, &Decision{Commit: Commit{Attempt: c.decision.Attempt}})
-	c.renewals, c.moves = len(c.steps), false
 	return c.steps
 }
 
-// renewed takes in the answer to such a step. A slot is Busy if it has the part's marks, so a prepare that is awaited has then begun.
-func (c *Coordinator) renewed(s Step, body []byte) {
-	r := codec.NewReader(body)
-	c.renewals--
-	c.moves = c.moves || s.awaits && readVote(&r).Busy
+// renewed takes in a slot's answer. A prepare that waits to commit is progress, but one that has committed unheard is not.
+func (c *Coordinator) renewed(committing bool) {
+	if c.renewals--; committing {
+		c.moves, c.idle = true, 0
+	}
 }
 
 // Pause returns how long to wait before trying again, for a request that marks have held up for so long. Without
@@ -231,8 +190,8 @@ func (c *Coordinator) pause() time.Duration {
 	for i := range c.parts {
 		switch p := &c.parts[i]; {
 		case !p.isHeldUp():
-		case p.hasPosition && !p.Stalled:
-			left = max(left, time.Duration(4*p.Ahead+1)*(p.SyncTime+c.now-c.askedAt))
+		case !p.unanswered && !p.vote.Turn.Stalled:
+			left = max(left, time.Duration(4*p.vote.Turn.Ahead+1)*(p.vote.Turn.SyncTime+c.now-c.askedAt))
 		default:
 			left = waited
 		}

@@ -19,9 +19,12 @@ type Budgets struct {
 	shares [room.Purposes]room.Shares
 	// fills has the last word of each neighbour whose Fill is not zero.
 	fills map[quorum.NodeID]filling
-	// queued is kv.Queue.Bytes.
-	queued atomic.Int64
+	// queued is kv.Queue.Bytes, and tickets is kv.Tickets.Bytes.
+	queued, tickets atomic.Int64
 }
+
+// Lent returns the memory that the node's leaders have for requests that wait for marks, and for tickets.
+func (b *Budgets) Lent() int64 { return b.queued.Load() + b.tickets.Load() }
 
 type filling struct {
 	fill  room.Fill

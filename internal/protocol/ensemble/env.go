@@ -286,3 +286,8 @@ func (e *Env) neighbour(id quorum.NodeID) lease.Neighbour {
 
 // LastWork returns the bytes of values that the last transaction to run has set, copied or searched.
 func (e *Env) LastWork() int { return e.txn.Work() }
+
+// Lent sums up what requests count for until they end.
+func (load *Load) Lent() int64 {
+	return int64(load.Waiting+load.WaitingBytes+load.tailBytes) + load.growing
+}

@@ -3,6 +3,7 @@ package ensemble
 import (
 	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
@@ -30,6 +31,8 @@ type leadership struct {
 
 	undo undo
 	tail tail
+	// tickets is empty if marks is nil.
+	tickets kv.Tickets
 
 	handover handover
 	// established is set once a quorum is sealed. Nothing is committed before.
@@ -145,6 +148,7 @@ func newLeadership(p *Peer, c *campaign) *leadership {
 	l.promisers.view = p.View.Version
 	p.Keys.Lend()
 	l.handover = handover{lead: l}
+	l.tickets = kv.Tickets{Bytes: &p.env.Budgets.tickets, Last: uint64(p.env.Boot), Tell: l.noteLock}
 	l.expiry, l.marks = newExpiring(l), inheritMarks(l)
 	if p.env.Health.Aside && p.desperate(p.env) {
 		// All the others have just failed, so a handover would only begin the outage again.

@@ -1,6 +1,8 @@
 package ensemble
 
 import (
+	"slices"
+
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -28,7 +30,7 @@ func (f Finder) Approach(lookup *table.Lookup, again bool) (further bool) {
 	return f.Peer.Keys.Approach(lookup, again)
 }
 
-// Find is kv.Table.Find if the peer is serving, and otherwise does nothing. The lookup had reached this node by
+// Find is kv.Table.Find if the peer is serving and no key is locked, and otherwise does nothing. The lookup had reached this node by
 // the given time. That may be long ago, so it is left to kv.Lookup.Finish to check that the lease has not ended.
 func (f Finder) Find(lookup *table.Lookup, arrived mono.Time) {
 	p := f.Peer
@@ -36,6 +38,9 @@ func (f Finder) Find(lookup *table.Lookup, arrived mono.Time) {
 		return
 	}
 	l := p.lead
+	if l.marks != nil && slices.ContainsFunc(lookup.Keys, func(s table.Sought) bool { return l.tickets.Locks(s.Key, l.committed) }) {
+		return
+	}
 	warrant := table.Warrant{LeasedUntil: l.leasedUntil, Committed: l.committed, Horizon: l.expiry.horizon, Clock: p.Clock}
 	if l.committed < l.lastErasure {
 		warrant.Erasures = l.erasures

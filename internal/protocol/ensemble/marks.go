@@ -9,8 +9,8 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-// markedKeys is a leader's part in requests across slots. It is nil unless the keys have lately had Marked entries, and
-// holds nothing that the next leader cannot find out from those.
+// markedKeys is a leader's part in requests across slots. It is nil unless the keys have lately had Marked entries,
+// or the leader tickets. It holds nothing that the next leader needs and cannot find out from the entries.
 type markedKeys struct {
 	lead  *leadership
 	queue kv.Queue
@@ -65,6 +65,13 @@ func (l *leadership) needMarks() *markedKeys {
 	return l.marks
 }
 
+// noteTicket follows an accepted run that has handled a ticket, and its write if it has one.
+func (l *leadership) noteTicket(tx *kv.Txn) {
+	if l.tickets.Note(tx); !l.tickets.IsEmpty() {
+		l.needMarks() // Its ticks let them lapse.
+	}
+}
+
 // noteMarks follows a request's write, if the keys have Marked entries before it or after.
 func (l *leadership) noteMarks(changes []table.Entry) {
 	m := l.needMarks()
@@ -112,13 +119,14 @@ func (m *markedKeys) tick() mono.Time {
 		}
 		m.queue.SyncTime = p.env.SyncTime(p.env.Self)
 		m.queue.Review(now, patienceWithMarks(p.env), l.committed, &p.Keys, m.parts.stuck(p))
+		l.tickets.Review(now, patienceWithMarks(p.env), l.committed)
 	}
 	m.wakeAll()
 	m.resume()
 	switch {
 	case m.searching || !m.isEmpty():
 		return now
-	case len(m.parts.entries)+len(m.commits.entries) == 0 && p.Keys.Records().Marked == 0 && m.queue.IsOver():
+	case len(m.parts.entries)+len(m.commits.entries) == 0 && p.Keys.Records().Marked == 0 && m.queue.IsOver() && l.tickets.IsEmpty():
 		l.marks = nil
 		return mono.Never
 	}
@@ -145,6 +153,9 @@ func TakeOverdue(p *Peer) (entries []table.Entry) {
 	}
 	return entries
 }
+
+// HasTickets reports whether a peer leads, and has any.
+func HasTickets(p *Peer) bool { return p.lead != nil && !p.lead.tickets.IsEmpty() }
 
 // Unsettled returns the parts and commits among a peer's keys. It reports false unless the peer leads, and has found them all.
 func Unsettled(p *Peer) (entries []table.Entry, all bool) {

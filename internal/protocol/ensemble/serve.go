@@ -78,7 +78,7 @@ func (p *Peer) Read(at Instant, tx *kv.Txn, op kv.Op) bool {
 	}
 	tx.Begin(basis)
 	op.Run(tx)
-	if !tx.Valid() || tx.Queues() || len(tx.Changes()) > 0 || tx.Depends() > p.lead.committed {
+	if !tx.Valid() || tx.Queues() || tx.HandlesTicket() || len(tx.Changes()) > 0 || tx.Depends() > p.lead.committed {
 		return false
 	}
 	if tx.PassedMark() != 0 || tx.ReadsEverything() && p.lead.marks.hidesBy(p.Mark.Seq) {
@@ -142,7 +142,7 @@ func (l *leadership) basis(at Instant) kv.Basis {
 	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Deletes: &l.expiry.deletes, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
 		Committed: l.committed, Next: p.Mark.Seq + 1, Now: p.times(at), Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon,
 		Generation: p.View.Generation, Led: led, Queue: l.marks.queueOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize,
-		Standstill: &l.expiry.standstill, Audience: l.audience(), LastLoss: p.env.LastLoss.Load()}
+		Standstill: &l.expiry.standstill, Tickets: &l.tickets, Audience: l.audience(), LastLoss: p.env.LastLoss.Load()}
 }
 
 // start runs or refuses a request, or reports that it must stay parked.
@@ -208,6 +208,9 @@ func (q *queue) start(w waiter) bool {
 			env.StalledBytes += w.wrote
 		}
 		l.expiry.payDebt()
+	}
+	if tx.HandlesTicket() {
+		l.noteTicket(tx)
 	}
 	l.lastArrival = max(l.lastArrival, cmp.Or(w.Arrived, env.Now))
 	if w.seq <= l.committed {

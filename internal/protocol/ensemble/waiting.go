@@ -125,11 +125,13 @@ func (m *markedKeys) resume() {
 	m.lines = slices.DeleteFunc(m.lines, func(ln *line) bool { return len(ln.waiters) == 0 })
 }
 
-// dismiss answers all that waits, when the leadership has ended.
+// dismiss answers all that waits and gives back all memory, when the leadership has ended.
 func (m *markedKeys) dismiss() {
 	if m == nil {
 		return
 	}
+	m.queue.Dismiss()
+	m.lead.tickets.Dismiss()
 	for _, ln := range m.lines {
 		for _, w := range ln.waiters {
 			m.lead.peer.abandon(w)

@@ -23,30 +23,38 @@ func (p *Peer) Watch(q *watch.Query) mono.Time {
 	if !l.feed.Wanted() {
 		l.feed = p.env.Hub.NewFeed(p.id)
 	}
-	if l.feed.NeedsParts(q, &p.Keys) {
+	if !q.IsWait() && !l.feed.FollowsParts() {
 		unsettled, all := Unsettled(p)
 		if !all {
 			q.Refuse() // A new leader needs a few ticks to find them.
 			return p.nextWatchedSweep()
 		}
-		l.feed.FollowParts(p.Mark.Seq, &p.Keys, l.expiry.horizon, unsettled)
+		l.feed.FollowParts(p.Mark.Seq, &p.Keys, l.expiry.horizon, unsettled, l.tickets.Undecided())
 	}
 	l.admitQuery(p.env.Instant, q)
 	return p.nextWatchedSweep()
 }
 
-// audience returns nil if nobody listens.
+// audience returns nil if nobody watches.
 func (l *leadership) audience() kv.Audience {
-	if !l.feed.Wanted() {
+	if !l.feed.FollowsParts() {
 		return nil
 	}
 	return l.feed
 }
 
+// noteLock is kv.Tickets.Tell.
+func (l *leadership) noteLock(key string, news kv.LockNews) {
+	if l.feed.FollowsParts() {
+		l.feed.NoteLock(l.peer.Mark.Seq, key, news, l.peer.env.Now)
+		l.publish()
+	}
+}
+
 // Join starts a query if the ensemble is served and watched already, and reports whether it did. That
 // changes nothing beyond this peer, so it may be called as Read may. The same rule for times holds.
 func (p *Peer) Join(at Instant, q *watch.Query) bool {
-	joins := p.serving(at.Now) && p.lead.feed.Wanted() && !p.lead.feed.NeedsParts(q, &p.Keys)
+	joins := p.serving(at.Now) && (q.IsWait() && p.lead.feed.Wanted() || p.lead.feed.FollowsParts())
 	if joins {
 		p.lead.admitQuery(at, q)
 	}

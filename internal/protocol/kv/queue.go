@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -114,15 +112,11 @@ type waiter struct {
 	shuns map[string]use
 	// wants is the most that it has had to wait for at a pool.
 	wants int64
-	// began is zero unless its request HasOnlyAge.
-	began elapsed.Time
 	// onlyReads is set if its user may not write.
 	onlyReads bool
 	// brief is set if its request might get through without the queue's knowing.
 	brief bool
-	// askedAt was the last write when it last asked. Lapses is zero until that is committed.
-	askedAt table.Seq
-	lapses  mono.Time
+	lapse
 	// age counts the time of the reviews that it has seen, and until excusedUntil it is taken to be waiting for a mark.
 	age, excusedUntil time.Duration
 }
@@ -219,9 +213,6 @@ func (q *Queue) stay(tx *Txn, o order, needs []need, brief bool) {
 		q.leave(o.waiterID)
 		return
 	}
-	for _, younger := range tx.displaces {
-		q.leave(younger.waiterID)
-	}
 	if p == nil || o.rank != noRank && o.rank != p.rank {
 		q.leave(o.waiterID)
 		if len(needs) == 0 || !q.borrow(bytesPerPlace, tx.Pass.OnlyReads) {
@@ -233,10 +224,11 @@ func (q *Queue) stay(tx *Txn, o order, needs []need, brief bool) {
 		if q.places == nil {
 			q.places, q.lines = map[waiterID]*waiter{}, map[string]*line{}
 		}
-		p = &waiter{order: o, shuns: map[string]use{}, onlyReads: tx.Pass.OnlyReads, began: tx.began}
+		p = &waiter{order: o, shuns: map[string]use{}, onlyReads: tx.Pass.OnlyReads}
 		q.places[o.waiterID] = p
 	}
-	if p.brief, p.askedAt, p.lapses = brief, tx.basis.Next-1, 0; tx.obstacle != nil {
+	p.renew(tx.basis.Next - 1)
+	if p.brief = brief; tx.obstacle != nil {
 		p.excusedUntil = p.age + 2*ReviewEvery
 	}
 	for _, n := range needs {
@@ -294,7 +286,7 @@ func (q *Queue) leave(w waiterID) {
 // Leave ends the place of a request that waits no longer.
 func (q *Queue) Leave(pass *Pass) { q.leave(pass.waiter()) }
 
-// Dismiss ends all places.
+// Dismiss ends all places, when the leadership has ended.
 func (q *Queue) Dismiss() {
 	for w := range q.places {
 		q.leave(w)
@@ -322,8 +314,8 @@ func (q *Queue) Note(tx *Txn) (freedWrites bool) {
 	switch o := q.orderOf(tx); {
 	case tx.errand == renews:
 		q.renew(tx, o.waiterID)
-	case tx.errand == stays, tx.errand == staysBriefly:
-		q.stay(tx, o, tx.needs, tx.errand == staysBriefly)
+	case tx.errand == stays:
+		q.stay(tx, o, tx.needs, false)
 	case isDone:
 		q.leave(o.waiterID)
 	case !isUnnamed:

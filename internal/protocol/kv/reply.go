@@ -54,6 +54,7 @@ func (r Replies) body(request []byte) (body []byte, saved bool) {
 // cancellation, or makes one last longer. Every copy of a request calls Find in the transaction by which it would take effect,
 // so none does before that has ended.
 func (r Replies) Cancel(request []byte, keep time.Duration) (of table.Fingerprint, reply []byte, found bool) {
+	r.revokeTicket(request)
 	switch body, _ := r.body(request); {
 	case len(body) >= len(of):
 		return table.Fingerprint(body), body[len(of):], true

@@ -15,11 +15,11 @@ func (tx *Txn) Snapshot() table.Snapshot { return tx.basis.Snapshot().Under(tx.r
 func (tx *Txn) Freeze() Basis {
 	b := &tx.basis
 	keys, horizon := b.Keys.Frozen(), tx.readEverything()
-	tx.readsEverything = false // The copy has the marks, which block whoever meets them.
+	tx.readsEverything = false // The copy has the marks and the locks, which block whoever meets them.
 	if b.Queue.waitsForMarks(tx) {
 		tx.errand = peeks // A run on the copy would be blocked, so the request is not done.
 	}
-	return Basis{Keys: keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now, Horizon: horizon, CommittedHorizon: horizon}
+	return Basis{Keys: keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now, Horizon: horizon, CommittedHorizon: horizon, Tickets: b.Tickets.frozen()}
 }
 
 // readEverything makes the result wait for every write so far, and returns the horizon that goes

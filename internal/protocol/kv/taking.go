@@ -55,15 +55,15 @@ func (ps Pools) ReliedOn(m table.Mark) table.Timer {
 	return 0
 }
 
-// NoteTake gives a new version to the pool from which a mark takes, when that is applied. A take that was placed has
-// happened at its place, and so before any that has given the pool a higher one.
-func (ps Pools) NoteTake(m table.Mark, placed bool) {
+// NoteTake gives a new version to the pool from which a mark takes, when that is applied. A take with a position has
+// happened there, and so before any that has given the pool a higher version.
+func (ps Pools) NoteTake(m table.Mark, position table.Seq) {
 	var p pool
 	if !m.Takes() || !p.open(ps.Txn, table.ReadClaim(m.Intent).Pool) {
 		return
 	}
-	if placed {
-		p.version = max(p.version, m.Intent.Version)
+	if position != 0 {
+		p.version = max(p.version, position)
 	} else {
 		p.version = ps.Version()
 	}

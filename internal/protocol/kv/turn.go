@@ -3,7 +3,6 @@ package kv
 import (
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -21,9 +20,6 @@ type queuing struct {
 	needs    []need
 	// keysInLine are those that the run has used, and that others wait for.
 	keysInLine [][]byte
-	// began and displaces belong to HasOnlyAge.
-	began     elapsed.Time
-	displaces []*waiter
 }
 
 // An errand is what is to become of a request's place. Without one, it has a place exactly if it is blocked.
@@ -37,7 +33,6 @@ const (
 	leaves
 	renews
 	stays
-	staysBriefly
 )
 
 // mostNeeds bounds those that a blocked run notes. It is enough for any request across slots.
@@ -84,9 +79,6 @@ func (q *Queue) orderOf(tx *Txn) order {
 	if o.rank == noRank && !q.isEmpty() && q.places[o.waiterID] != nil {
 		return q.places[o.waiterID].order
 	}
-	for _, p := range tx.displaces {
-		o.rank = min(o.rank, p.rank)
-	}
 	return o
 }
 
@@ -99,7 +91,7 @@ func (q *Queue) waitsForMarks(tx *Txn) bool {
 			if e.IsPool() {
 				p.readSums(e)
 			}
-			if e.IsMark() || p.isUndecided() {
+			if e.IsMark() || p.isUndecided() || tx.basis.Tickets.Locks([]byte(key), tx.basis.Committed) {
 				return true
 			}
 		}
@@ -116,8 +108,11 @@ func (q *Queue) noteUse(tx *Txn, key []byte) bool {
 	return inLine
 }
 
-// mayChange reports whether the run may change a key. If a read across slots is ahead of it there, it is blocked.
+// mayChange reports whether the run may change a key. If that is locked, or a read across slots is ahead of it there, it is blocked.
 func (tx *Txn) mayChange(key []byte) bool {
+	if tx.meetsLock(key) {
+		return false
+	}
 	q := tx.basis.Queue
 	if !q.noteUse(tx, key) {
 		return true
@@ -155,13 +150,6 @@ func (t Turn) NeedMark(key []byte, writes bool, pool []byte) {
 	t.needs = appendNeeds(t.needs, key, writes, pool, table.ReadClaim(stored.Unmarked()).Pool)
 }
 
-// NeedPart is NeedMark for each key of a part.
-func (t Turn) NeedPart(id []byte) {
-	if part, exists := t.basis.Keys.Get(table.HiddenName(table.PartForm, id)); exists {
-		t.needs = append(t.needs, needsOfPart(part, t.basis.Keys)...)
-	}
-}
-
 // NeedStill tells of a key that must not change while the request reads its others.
 func (t Turn) NeedStill(key []byte) {
 	t.needs = append(t.needs, need{key: key, shuns: writing | changing})
@@ -171,9 +159,6 @@ func (t Turn) NeedStill(key []byte) {
 // whether it is stalled: it may then have no place here, and should have none elsewhere.
 func (t Turn) Standing() (ahead int, lastRank uint64, stalled bool) {
 	q, o := t.basis.Queue, t.basis.Queue.orderOf(t.Txn)
-	if len(t.displaces) > 0 {
-		o.id = 0
-	}
 	for i, n := range t.needs {
 		if n.does != depleting {
 			// A take that has found too few is behind all that did so before.
@@ -202,17 +187,15 @@ func (t Turn) ShowNothing() {
 // Stay takes or keeps a place for the needs that have been told. Without a rank, it gets the next one here.
 func (t Turn) Stay() { t.errand = stays }
 
-// StayBriefly is Stay for a request that will not say when it leaves.
-func (t Turn) StayBriefly() { t.errand = staysBriefly }
-
 // Leave is for a step that does nothing else.
 func (t Turn) Leave() { t.errand = leaves }
 
 // Renew says that the request's coordinator still runs. That keeps its place, and the part with that id, if they exist.
-func (t Turn) Renew(id []byte) (hasPart bool) {
+// It reports whether that part has yet to be committed.
+func (t Turn) Renew(id []byte) (committing bool) {
 	part, exists := t.basis.Keys.Get(table.HiddenName(table.PartForm, id))
 	if t.errand = renews; exists {
 		t.needs = append(t.needs, need{key: part.Key})
 	}
-	return exists
+	return exists && part.Version > t.basis.Committed
 }

@@ -45,7 +45,9 @@ type Basis struct {
 	Standstill                *Standstill
 	// Queue is nil unless the keys have lately had marks.
 	Queue *Queue
-	// Audience is nil unless somebody listens.
+	// Tickets may be nil if no key is locked, and the transaction handles none.
+	Tickets *Tickets
+	// Audience is nil unless somebody watches a prefix.
 	Audience Audience
 }
 
@@ -108,6 +110,7 @@ type findings struct {
 	// draft is nil unless this is the Txn of a Draft.
 	draft *Draft
 	queuing
+	ticketing
 }
 
 const searchLimit = 16
@@ -155,6 +158,7 @@ func (tx *Txn) read(key []byte, e *table.Entry) (present bool) {
 	}
 	if !present {
 		*e = table.Entry{}
+		tx.meetsLock(key)
 	}
 	return present
 }
@@ -357,9 +361,9 @@ func (tx *Txn) change(e table.Entry) {
 
 // Audience is an ensemble's subscribers.
 type Audience interface {
-	// Watches reports whether any of them follows a key. Only progress rests on its answer.
+	// Watches is true if any of them follows a key, and may be for other keys too.
 	Watches(key []byte) bool
-	// Settles is told the fate of a part, which the changes do not show if its keys have ended. The write may yet be dropped.
-	// It reports whether they have seen the part placed. Any other counts as if it had not been.
-	Settles(part []byte, committed bool) (placed bool)
+	// Settles is told the fate of a part, which the changes do not show if its keys have ended, and its position or zero.
+	// The write may yet be dropped.
+	Settles(part []byte, committed bool, position table.Seq)
 }

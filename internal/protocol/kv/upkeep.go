@@ -52,13 +52,27 @@ func (q *Queue) Review(now mono.Time, patience time.Duration, committed table.Se
 	}
 	q.readersRest = q.readersOwe >= 2*patience || q.readersRest && q.readersOwe > 0
 	for w, p := range q.places {
-		switch p.age += ReviewEvery; {
-		case p.lapses != 0 && (now >= p.lapses || p.brief), p.onlyReads && q.readersRest:
+		if p.age += ReviewEvery; p.brief && p.lapses != 0 || p.onlyReads && q.readersRest || p.hasLapsed(now, patience, committed) {
 			q.leave(w)
-		case p.lapses == 0 && p.askedAt <= committed:
-			p.lapses = now.Add(patience)
 		}
 	}
+}
+
+// A lapse ends a place or a ticket whose request is no longer heard from.
+type lapse struct {
+	// askedAt was the last write when it was last heard from. Lapses is zero until that is committed, since its answer may wait for it.
+	askedAt table.Seq
+	lapses  mono.Time
+}
+
+func (l *lapse) renew(last table.Seq) { *l = lapse{askedAt: last} }
+
+// hasLapsed must be called at every review.
+func (l *lapse) hasLapsed(now mono.Time, patience time.Duration, committed table.Seq) bool {
+	if l.lapses == 0 && l.askedAt <= committed {
+		l.lapses = now.Add(patience)
+	}
+	return l.lapses != 0 && now >= l.lapses
 }
 
 // idleReaderIsAhead reports whether a writer that has waited for longer than the grace is behind a reader that meets no mark.
@@ -81,7 +95,7 @@ func (q *Queue) stalls(tx *Txn, needs []need) bool {
 
 func (q *Queue) renew(tx *Txn, w waiterID) {
 	if p := q.places[w]; p != nil {
-		p.askedAt, p.lapses = tx.basis.Next-1, 0
+		p.renew(tx.basis.Next - 1)
 	}
 	for _, part := range tx.needs {
 		if q.renewed == nil {

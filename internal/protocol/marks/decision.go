@@ -9,78 +9,55 @@ import (
 
 // Decisions is a transaction's view of the fates of attempts at requests that span slots.
 //
-// An attempt begins with a Ticket, which costs no write. A commit is stored until all its parts are settled. An abort
-// is stored only until the ticket lapses, since after that the attempt cannot commit anyway.
+// A commit is stored until all its parts are applied. An abort is not stored: the leader only drops one of its kv.Tickets.
 type Decisions struct{ kv.Raw }
 
 // DecisionsOf returns that view.
 func DecisionsOf(tx *kv.Txn) Decisions { return Decisions{kv.Raw{Txn: tx}} }
 
-// A Ticket lets an attempt commit in one epoch of its ensemble, until the horizon reaches a time.
-type Ticket struct {
-	Generation uint32
-	Epoch      uint64
-	Until      elapsed.Time
-}
+// TicketLife is how many microseconds an attempt may take at most, from its ticket to its decision.
+const TicketLife = 10_000_000
 
-const ticketLife elapsed.Time = 10_000_000
-
-// Fate is what has become of an attempt.
+// Fate is what is stored of an attempt.
 type Fate uint8
 
 const (
-	// Open means that it may yet commit.
-	Open Fate = iota
+	// Uncommitted is also the fate of a commit that has been forgotten.
+	Uncommitted Fate = iota
 	Committed
-	// Aborted is also the fate of a commit that has been forgotten, once its ticket has lapsed.
-	Aborted
 	// Lost means that the ensemble's data has been given up since the ticket, so that only an operator can tell.
 	Lost
 )
 
-// Ticket returns a new one.
-func (d Decisions) Ticket() Ticket {
-	return Ticket{d.Basis().Generation, d.Basis().Epoch, d.Pools().Present() + ticketLife}
-}
-
-// Elapsed reads the clock that tickets go by.
-func (d Decisions) Elapsed() elapsed.Time { return d.Basis().Now.Elapsed }
-
-// Fate returns that of an attempt, and the note of its commit.
-func (d Decisions) Fate(id []byte, t Ticket) (_ Fate, note []byte) {
+// Fate returns that of an attempt whose ticket is of some generation, and the note of its commit.
+func (d Decisions) Fate(id []byte, generation uint32) (_ Fate, note []byte) {
 	switch e, stored := d.Load(table.HiddenName(table.CommitForm, id)); {
-	case !stored && t.Generation < d.Basis().Generation, e.IsDoubtfulCommit(d.Basis().Generation):
+	case !stored && generation < d.Basis().Generation, e.IsDoubtfulCommit(d.Basis().Generation):
 		return Lost, nil
 	case e.Form() == table.CommitForm:
 		return Committed, e.Value[1:]
-	case stored || t.Epoch != d.Basis().Epoch || d.Ended(table.Entry{Expiry: t.timer()}):
-		return Aborted, nil
 	}
-	return Open, nil
+	return Uncommitted, nil
 }
 
-func (t Ticket) timer() table.Timer { return table.Duration(t.Until).Unreserved() }
-
-// Commit stores the commit of an Open attempt, or changes its note.
+// Commit stores the commit of an attempt that has its ticket, or changes its note.
 func (d Decisions) Commit(id, note []byte) {
 	d.Change(table.Entry{Key: table.HiddenName(table.CommitForm, id), Value: append([]byte{byte(table.CommitForm)}, note...), Version: d.Basis().Next, Kind: table.Marked})
 }
 
-// Abort keeps an Open attempt from committing.
-func (d Decisions) Abort(id []byte, t Ticket) {
-	t.Until = min(t.Until, d.Ticket().Until+ticketLife) // Only a forged ticket lasts longer.
-	d.abortUntil(id, t)
-}
-
-// Dismiss makes a Lost attempt Aborted for 30 days, so that parts whose ensembles are down hear the same as the others.
+// Dismiss makes a Lost attempt Uncommitted for 30 days, so that parts whose ensembles are down hear the same as the others.
 func (d Decisions) Dismiss(id []byte) {
 	const month elapsed.Time = 30 * 24 * 3600 * 1_000_000
-	d.abortUntil(id, Ticket{Until: d.Pools().Present() + month})
+	d.Change(table.Entry{Key: table.HiddenName(table.CommitForm, id), Value: []byte{byte(table.AbortForm)}, Version: d.Basis().Next,
+		Expiry: table.Duration(d.Pools().Present() + month).Unreserved(), Kind: table.Saved})
 }
 
-func (d Decisions) abortUntil(id []byte, t Ticket) {
-	d.SetUrgency(kv.Settling)
-	d.Change(table.Entry{Key: table.HiddenName(table.CommitForm, id), Value: []byte{byte(table.AbortForm)}, Version: d.Basis().Next, Expiry: t.timer(), Kind: table.Saved})
+// Vouch makes the transaction a write, if it is none. It is for an answer on which marks are released or a commit is forgotten. A
+// quorum then confirms that this is the leader, so that no acknowledged request depends on the clocks of a lease.
+func Vouch(tx *kv.Txn) {
+	if tx.Urge(kv.Settling); len(tx.Changes()) == 0 {
+		kv.Raw{Txn: tx}.Change(table.Entry{Key: table.HiddenName(table.CommitForm, nil)})
+	}
 }
 
 // Forget deletes the commit of an attempt, all of whose parts must be settled.

@@ -2,24 +2,20 @@ package marks
 
 import (
 	"bytes"
-	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // An OpenPart is the keys that may not really be as they are Shown, because of one part of an undecided request across
-// slots. It never changes, so any goroutine may read it.
+// slots, or because of its ticket. It never changes, so any goroutine may read it.
 type OpenPart struct {
-	// Keys includes the pools of placed takes, and those that last only as long as their claims.
+	// Keys includes the pools of its takes, and those that last only as long as their claims.
 	Keys []string
-	// Placed is set if the doubt began when its part was placed.
-	Placed bool
 }
 
-// A PartEvent is what one write has done to an OpenPart.
+// A PartEvent is what has happened to an OpenPart.
 type PartEvent struct {
 	*OpenPart
 	Kind PartEventKind
@@ -33,9 +29,12 @@ type PartEventKind uint8
 
 const (
 	PartOpens PartEventKind = iota
-	// PartCommits means that the write is the very one by which the part's request takes effect, and saves its reply.
-	PartCommits
 	PartSettles
+	// KeyLocks is PartOpens for a ticket that was given after the last write. It ends with KeyUnlocks, or with KeyRefused if the
+	// last write has saved a refusal under the key.
+	KeyLocks
+	KeyUnlocks
+	KeyRefused
 	// PoolTurns belongs to no part. Its OpenPart only names the pool.
 	PoolTurns
 )
@@ -44,7 +43,9 @@ const (
 type Hindsight struct {
 	// Applied is set if the request has taken effect.
 	Applied bool
-	Marked  []MarkedKey
+	// Position is the write at which it did, or zero if that is not known.
+	Position table.Seq
+	Marked   []MarkedKey
 }
 
 // A MarkedKey has an Intent only if it is Written.
@@ -52,7 +53,7 @@ type MarkedKey struct {
 	Key          string
 	Written      bool
 	Base, Intent Hidden
-	// Taken is set for a take that has been placed. It is the pool as that leaves it, if it applies.
+	// Taken is set for a take. It is the pool as that leaves it, but for its version.
 	Taken *table.Entry
 }
 
@@ -63,7 +64,7 @@ type Hidden struct {
 	EndedAt table.Seq
 	// Pool is set for a claim that may have been all that kept that pool.
 	Pool *string
-	// Shown is set for a placed intent with a timer, which may never be stored.
+	// Shown is set for an intent with a timer, which may never be stored. It has the version of its prepare.
 	Shown table.Entry
 	// timed has only its version and its timer.
 	timed table.Entry
@@ -72,6 +73,8 @@ type Hidden struct {
 // OpenParts follows those of one table, from write to write.
 type OpenParts struct {
 	parts map[string]*followedPart // by the name of the entry
+	// locks has those of tickets, by the request's key.
+	locks map[string]*OpenPart
 	// pools has those whose existence may come to hang on undecided requests.
 	pools map[string]*fragilePool
 	// seq is the last write, and horizon the one that it left.
@@ -90,7 +93,7 @@ type followedPart struct {
 
 // OpenPartsOf starts from a table as write seq has left it, and a list of its entries that has all its parts.
 func OpenPartsOf(seq table.Seq, keys *table.Table, horizon *table.Horizon, unsettled []table.Entry) *OpenParts {
-	ds := &OpenParts{parts: map[string]*followedPart{}, pools: map[string]*fragilePool{}}
+	ds := &OpenParts{parts: map[string]*followedPart{}, locks: map[string]*OpenPart{}, pools: map[string]*fragilePool{}}
 	ds.Follow(seq, unsettled, keys, horizon)
 	return ds
 }
@@ -100,6 +103,9 @@ func (ds *OpenParts) Open() (events []PartEvent) {
 	for _, d := range ds.parts {
 		events = append(events, PartEvent{OpenPart: &d.OpenPart, Kind: PartOpens})
 	}
+	for _, lock := range ds.locks {
+		events = append(events, PartEvent{OpenPart: lock, Kind: PartOpens})
+	}
 	for _, p := range ds.pools {
 		if p.turn.Hangs {
 			events = append(events, p.event())
@@ -108,12 +114,24 @@ func (ds *OpenParts) Open() (events []PartEvent) {
 	return events
 }
 
-// Settles notes the fate of a part, before the write that settles it is followed. It reports whether its doubt is Placed.
-func (ds *OpenParts) Settles(part []byte, committed bool) (placed bool) {
+// Settles notes the fate of a part, before the write that settles it is followed.
+func (ds *OpenParts) Settles(part []byte, committed bool, position table.Seq) {
 	if d := ds.parts[string(part)]; d != nil {
-		d.Applied, placed = committed, d.Placed
+		d.Applied, d.Position = committed, position
 	}
-	return placed
+}
+
+// FollowLock takes in news of a request's key, and returns its event.
+func (ds *OpenParts) FollowLock(key string, news kv.LockNews) PartEvent {
+	if news == kv.Locked {
+		ds.locks[key] = &OpenPart{Keys: []string{key}}
+		return PartEvent{OpenPart: ds.locks[key], Kind: KeyLocks}
+	}
+	event := PartEvent{OpenPart: ds.locks[key], Kind: KeyUnlocks}
+	if delete(ds.locks, key); news == kv.Refused {
+		event.Kind = KeyRefused
+	}
+	return event
 }
 
 // Follow takes in a write that the table already has, and returns its events. Those of different doubts are in no order.
@@ -128,31 +146,20 @@ func (ds *OpenParts) Follow(seq table.Seq, changes []table.Entry, keys *table.Ta
 		}
 	}
 	for _, change := range changes {
-		old := ds.parts[string(change.Key)]
-		if old != nil {
+		if old := ds.parts[string(change.Key)]; old != nil {
 			delete(ds.parts, string(change.Key))
 			ds.dropFirmPools(old)
 			events = append(events, PartEvent{OpenPart: &old.OpenPart, Kind: PartSettles, Hindsight: &old.Hindsight})
 		}
-		switch {
-		case change.Form() == table.PartForm:
-			events = append(events, PartEvent{OpenPart: ds.addPart(change, keys, old != nil && old.began < seq), Kind: PartOpens})
-		case change.Form() == table.CommitForm && slices.ContainsFunc(changes, isReply):
-			prefix := string(table.HiddenName(table.PartForm, table.HiddenID(change.Key)))
-			for name, d := range ds.parts {
-				if strings.HasPrefix(name, prefix) {
-					events = append(events, PartEvent{OpenPart: &d.OpenPart, Kind: PartCommits})
-				}
-			}
+		if change.Form() == table.PartForm {
+			events = append(events, PartEvent{OpenPart: ds.addPart(change, keys), Kind: PartOpens})
 		}
 	}
 	return ds.reviewPools(events, keys)
 }
 
-func isReply(e table.Entry) bool { return e.Kind == table.Saved && e.Form() < table.Unseen }
-
-func (ds *OpenParts) addPart(part table.Entry, keys *table.Table, placed bool) *OpenPart {
-	d := &followedPart{OpenPart: OpenPart{Placed: placed}, began: ds.seq}
+func (ds *OpenParts) addPart(part table.Entry, keys *table.Table) *OpenPart {
+	d := &followedPart{began: ds.seq}
 	ds.opened++
 	hide := func(e table.Entry) Hidden {
 		_, present := e.Shown()
@@ -162,11 +169,11 @@ func (ds *OpenParts) addPart(part table.Entry, keys *table.Table, placed bool) *
 		marked, _ := keys.Get(key)
 		m := table.ReadMark(marked)
 		k := MarkedKey{string(key), m.IsWritten() && !(m.Base.Deletes() && m.Intent.Deletes()), hide(m.Base), hide(m.Intent), nil}
-		if c := table.ReadClaim(m.Intent); placed && m.TakesAt(part.Version) {
-			k.Taken = &table.Entry{Key: bytes.Clone(c.Pool), Value: strconv.AppendInt(nil, c.Capacity, 10), Version: m.Intent.Version}
+		if c := table.ReadClaim(m.Intent); m.Takes() {
+			k.Taken = &table.Entry{Key: bytes.Clone(c.Pool), Value: strconv.AppendInt(nil, c.Capacity, 10)}
 			d.Keys = append(d.Keys, string(c.Pool))
 		}
-		if shown, _ := m.Intent.Shown(); placed && shown.Expiry != 0 {
+		if shown, _ := m.Intent.Shown(); shown.Expiry != 0 {
 			shown.Key, shown.Value = bytes.Clone(key), bytes.Clone(shown.Value)
 			k.Intent.Shown = shown
 		}

@@ -145,18 +145,25 @@ func IntentsOf(part table.Entry, keys *table.Table) (intents []Intent) {
 	return intents
 }
 
-// Settle takes a part's marks away, if it has any, and makes its changes if its request is committed.
+// Settle takes a part's marks away, if it has any, and makes its changes if its request is committed. The position,
+// unless zero, is the write at which that took effect here, and becomes their version.
 //
 // The keys get the versions of earlier writes, so a read need not wait for this one to commit. That is safe, since the
 // request's fate is final: were this write lost, the marks would be settled in the same way again.
-func (ps Parts) Settle(id []byte, committed bool) {
+func (ps Parts) Settle(id []byte, committed bool, position table.Seq) {
 	ps.SetUrgency(kv.Settling)
 	part, exists := ps.Load(table.HiddenName(table.PartForm, id))
 	if !exists {
 		return
 	}
 	ps.Change(table.Entry{Key: part.Key})
-	placed := ps.announce(part.Key, committed)
+	b := ps.Basis()
+	if position < max(part.Version, table.FirstSeq(b.Generation)) || position >= b.Next {
+		position = 0 // It is from before a loss of this ensemble's data, or was never read here.
+	}
+	if b.Audience != nil {
+		b.Audience.Settles(part.Key, committed, position)
+	}
 	keys := table.KeysOfPart(part)
 	marked := slices.Grow(make([]table.Entry, 0, table.UsualKeys), len(keys))[:len(keys)]
 	for i, key := range keys {
@@ -176,10 +183,14 @@ func (ps Parts) Settle(id []byte, committed bool) {
 		}
 		if applies {
 			e = m.Intent
-			ps.Pools().NoteTake(m, placed && m.TakesAt(part.Version))
+			ps.Pools().NoteTake(m, position)
 		}
 		if ps.endedWhileMarked(e) {
 			e = table.Entry{Key: e.Key}
+		}
+		// This comes afterwards, since a later version would put a key that has ended beyond the horizon again.
+		if applies && !e.Deletes() {
+			e.Version = max(e.Version, position)
 		}
 		ps.Pools().Recount(old, e)
 		if !m.Base.IsPool() {
@@ -199,7 +210,7 @@ func (ps Parts) endedWhileMarked(e table.Entry) bool {
 }
 
 // longestAttempt is a ticket's life, and a margin for the rates of two clocks.
-const longestAttempt = ticketLife + ticketLife/10
+const longestAttempt = TicketLife + TicketLife/10
 
 // holdDate is for each request that makes a mark, or joins it.
 func holdDate(m *table.Mark, b *kv.Basis) {

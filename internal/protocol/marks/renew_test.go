@@ -41,7 +41,7 @@ func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
 		e, _ = b.Horizon.Renewed(e, table.FirstSeq(7))
 		b.Keys.Apply(e)
 	}
-	run(func(tx *kv.Txn) { PartsOf(tx).Settle(part, true) })
+	run(func(tx *kv.Txn) { PartsOf(tx).Settle(part, true, 0) })
 	run(func(tx *kv.Txn) {
 		for _, key := range []string{"held", "checked", "undecided", "pool", "claim"} {
 			if e, _ := tx.Get([]byte(key)); e.Version != table.FirstSeq(7) {
@@ -54,7 +54,7 @@ func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
 		if sums, _ := (kv.Pools{Txn: tx}).Sums(pool); sums != (kv.Sums{Capacity: 10, Held: 3}) {
 			t.Errorf("the pool has %+v", sums)
 		}
-		if fate, _ := (DecisionsOf(tx)).Fate([]byte("attempt"), Ticket{}); fate != Lost {
+		if fate, _ := (DecisionsOf(tx)).Fate([]byte("attempt"), 0); fate != Lost {
 			t.Errorf("a commit from before the loss has the fate %d", fate)
 		}
 	})

@@ -12,14 +12,14 @@ import (
 
 // Do runs a request whose keys are all in one slot.
 func Do(tx *kv.Txn, r *basket.Request) basket.Result {
-	d := basket.Decision{Fingerprint: r.Fingerprint(), Keep: r.Keep, LastLoss: kv.Replies{Txn: tx}.LastLoss()}
-	if saved, found := savedResult(tx, r.Key, &d); found {
+	saving := basket.Saving{Fingerprint: r.Fingerprint(), Keep: r.Keep, LastLoss: kv.Replies{Txn: tx}.LastLoss()}
+	if saved, found := savedResult(tx, r.Key, &saving); found {
 		return saved.Result
 	}
-	d.Result = run(tx, r.Terms, r.Clauses)
-	d.Result.Found = nil
-	saveResult(tx, r.Key, &d)
-	return d.Result
+	result := run(tx, r.Terms, r.Clauses)
+	result.Found = nil
+	saveResult(tx, r.Key, &saving, &result)
+	return result
 }
 
 // Domain is the first byte of the fingerprint of every saved basket.Result, and of no other reply's. A coordinator
@@ -27,7 +27,7 @@ func Do(tx *kv.Txn, r *basket.Request) basket.Result {
 const Domain = 0
 
 // savedResult also returns one, with an error, if the request's key holds anything else.
-func savedResult(tx *kv.Txn, request []byte, d *basket.Decision) (_ basket.Ruling, found bool) {
+func savedResult(tx *kv.Txn, request []byte, d *basket.Saving) (_ basket.Ruling, found bool) {
 	if d.Keep == 0 {
 		return basket.Ruling{}, false
 	}
@@ -44,12 +44,12 @@ func savedResult(tx *kv.Txn, request []byte, d *basket.Decision) (_ basket.Rulin
 }
 
 // saveResult follows a savedResult that has found none.
-func saveResult(tx *kv.Txn, request []byte, d *basket.Decision) {
+func saveResult(tx *kv.Txn, request []byte, d *basket.Saving, result *basket.Result) {
 	if d.Keep > 0 {
 		var room [128]byte
 		replies := kv.Replies{Txn: tx}
 		when := dating{named: uint64(d.LastLoss), heard: uint64(replies.LastLoss())}
-		replies.Keep(request, d.Fingerprint, when.append(d.Result.Append(room[:0])), d.Keep)
+		replies.Keep(request, d.Fingerprint, when.append(result.Append(room[:0])), d.Keep)
 	}
 }
 

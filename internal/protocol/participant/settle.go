@@ -16,7 +16,7 @@ import (
 // entry that is still there. So any may be lost, repeated or late.
 type Message struct {
 	Kind Kind
-	Part basket.Part
+	Part basket.Settlement
 	// From made the message, and Via, unless it is zero, has passed it on. To is zero unless it is an answer.
 	From, Via, To quorum.NodeID
 
@@ -28,7 +28,7 @@ type Kind uint8
 
 const (
 	silence Kind = iota
-	// Ask goes to the home, which aborts the attempt unless it has committed.
+	// Ask goes to the home, which drops the ticket unless the part is committed.
 	Ask
 	// Apply and Release go to the part's slot.
 	Apply
@@ -40,9 +40,7 @@ const (
 // Overdue returns the messages for a committed entry that IsUnsettled, and has been for too long.
 func Overdue(e table.Entry) (messages []Message) {
 	if note, isPart := e.PartNote(); isPart {
-		r := codec.NewReader(note)
-		p := basket.ReadPart(&r)
-		return []Message{{Kind: Ask, Part: basket.Part{Attempt: p.Attempt, PartID: p.PartID}}}
+		return []Message{{Kind: Ask, Part: basket.Settlement{Part: basket.ReadPartNote(note)}}}
 	}
 	for _, p := range CommittedParts(e) {
 		messages = append(messages, Message{Kind: Apply, Part: p})
@@ -51,12 +49,11 @@ func Overdue(e table.Entry) (messages []Message) {
 }
 
 // CommittedParts returns the parts that a commit's entry lists, and none for any other entry.
-func CommittedParts(e table.Entry) (parts []basket.Part) {
+func CommittedParts(e table.Entry) (parts []basket.Settlement) {
 	if note, isCommit := e.CommitNote(); isCommit {
-		r := codec.NewReader(note)
-		commit := basket.ReadCommit(&r)
-		for _, place := range commit.Places {
-			parts = append(parts, basket.Part{Attempt: commit.Attempt, PartID: place, With: commit.Numbers()})
+		commit := basket.ReadCommitNote(note)
+		for i := range commit.Parts {
+			parts = append(parts, commit.Settlement(i))
 		}
 	}
 	return parts
@@ -74,30 +71,32 @@ func (m *Message) Slot() int {
 func (m *Message) Run(tx *kv.Txn) {
 	m.answer = silence
 	tx.Urge(kv.Settling)
-	if m.Kind == Apply || m.Kind == Release {
-		if Settle(tx, m.Part, m.Kind == Apply); m.Kind == Apply {
-			m.answer = Applied
-		}
+	switch m.Kind {
+	case Apply:
+		m.answer = Applied
+		ApplyPart(tx, m.Part)
+		return
+	case Release:
+		ReleasePart(tx, m.Part.Part)
 		return
 	}
-	decisions, id, ticket := marks.DecisionsOf(tx), m.Part.ID[:], ticketOf(m.Part.Attempt)
-	fate, note := decisions.Fate(id, ticket)
-	r := codec.NewReader(note)
-	commit := basket.ReadCommit(&r)
-	switch listed := slices.Index(commit.Places, m.Part.PartID); {
+	decisions, id := marks.DecisionsOf(tx), m.Part.ID[:]
+	fate, note := decisions.Fate(id, m.Part.Generation)
+	commit := basket.ReadCommitNote(note)
+	switch listed := slices.IndexFunc(commit.Parts, func(p basket.CommittedPart) bool { return p.PartID == m.Part.PartID }); {
 	case fate == marks.Lost:
 		// The request may have been acknowledged, or refused. Its marks stay until there is a Verdict.
 	case m.Kind == Ask && listed >= 0:
-		m.answer, m.Part.With = Apply, commit.Numbers()
+		m.answer, m.Part = Apply, commit.Settlement(listed)
 	case m.Kind == Ask:
-		if m.answer = Release; fate == marks.Open {
-			decisions.Abort(id, ticket)
-		}
-	case listed >= 0 && len(commit.Places) == 1:
+		m.answer = Release
+		Close(tx, m.Part.Attempt)
+		marks.Vouch(tx)
+	case listed >= 0 && len(commit.Parts) == 1:
 		decisions.Forget(id)
 	case listed >= 0:
-		commit.Places = slices.Delete(commit.Places, listed, listed+1)
-		decisions.Commit(id, commit.Append(nil))
+		commit.Parts = slices.Delete(commit.Parts, listed, listed+1)
+		decisions.Commit(id, commit.AppendNote(nil))
 	}
 }
 
@@ -114,7 +113,7 @@ func (m *Message) Append(b []byte) []byte {
 
 // ReadMessage decodes what Message.Append wrote.
 func ReadMessage(r *codec.Reader) Message {
-	m := Message{Kind: Kind(r.UintUpTo(int(Applied))), Part: basket.ReadPart(r)}
+	m := Message{Kind: Kind(r.UintUpTo(int(Applied))), Part: basket.ReadSettlement(r)}
 	m.From, m.Via, m.To = quorum.NodeID(r.Fixed()), quorum.NodeID(r.Fixed()), quorum.NodeID(r.Fixed())
 	r.Require(m.Kind != silence)
 	return m

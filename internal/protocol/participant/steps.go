@@ -1,6 +1,8 @@
 package participant
 
 import (
+	"cmp"
+
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -10,85 +12,107 @@ import (
 
 // This file answers the steps of a basket.Coordinator that have no clauses.
 
+// homeOf has the transaction drop the attempt's ticket, unless it goes on to do something else with that.
+func homeOf(tx *kv.Txn, a basket.Attempt) kv.Home {
+	return tx.HomeOf(kv.Attempt{Request: a.Request(), Try: a.Try()})
+}
+
 // Open returns a ticket for a new attempt, or the request's result if it has one.
-func Open(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
-	if saved, found := savedResult(tx, request, d); found {
+func Open(tx *kv.Txn, request []byte, o *basket.Opening) basket.Ruling {
+	home := homeOf(tx, o.Attempt)
+	if saved, found := savedResult(tx, request, &o.Saving); found {
 		return saved
 	}
-	if mayBeResent(tx, d.Keep) {
+	if mayBeResent(tx, o.Keep) {
 		return basket.Ruling{Standing: basket.Outdated, Result: basket.Result{Error: replyLost}}
 	}
-	decisions := marks.DecisionsOf(tx)
-	t := decisions.Ticket()
-	return basket.Ruling{Standing: basket.Begun, Generation: t.Generation, Epoch: t.Epoch, Until: int64(t.Until), Now: int64(decisions.Elapsed()),
-		Result: basket.Result{Failed: basket.TakesReservations}}
-}
-
-func ticketOf(a basket.Attempt) marks.Ticket {
-	return marks.Ticket{Generation: a.Generation, Epoch: a.Epoch, Until: elapsed.Time(a.Until)}
-}
-
-// redeem takes an attempt's reservation away, and reports whether it had one.
-func redeem(tx *kv.Txn, a basket.Attempt) bool {
-	return marks.PartsOf(tx).Redeem(basket.Part{Attempt: a, PartID: basket.PartID{Number: basket.Reservation}}.Name())
-}
-
-// Decide stores a decision and its reply, unless the attempt is aborted or the request has a reply already.
-// It may be repeated. An attempt that it has once turned down never commits.
-func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
-	decisions, commits := marks.DecisionsOf(tx), len(d.Places) > 0
-	fate, _ := decisions.Fate(d.ID[:], ticketOf(d.Attempt))
-	if fate == marks.Committed {
-		return basket.Ruling{Standing: basket.Accepted}
+	number, opened := home.Open(request, o.Keep > 0)
+	if !opened {
+		return basket.Ruling{Standing: basket.Deferred}
 	}
-	if commits && fate == marks.Lost {
+	return basket.Ruling{Standing: basket.Begun, Generation: home.Generation(), Ticket: basket.Ticket{Epoch: tx.Epoch(), Number: number}}
+}
+
+// Keep renews an attempt's ticket.
+func Keep(tx *kv.Txn, a basket.Attempt) { homeOf(tx, a).Keep() }
+
+// Close drops it.
+func Close(tx *kv.Txn, a basket.Attempt) { homeOf(tx, a) }
+
+// Decide stores a decision and its reply, if the attempt still has its ticket and the request has no reply yet.
+// It may be repeated. An attempt that it turns down loses its ticket, so no earlier copy can commit afterwards.
+func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
+	home, decisions, commits := homeOf(tx, d.Attempt), marks.DecisionsOf(tx), len(d.Parts) > 0
+	switch fate, note := decisions.Fate(d.ID[:], d.Generation); {
+	case fate == marks.Committed:
+		return basket.Ruling{Standing: basket.Accepted, DecidedAt: basket.ReadCommitNote(note).DecidedAt}
+	case fate == marks.Lost && commits:
 		return basket.Ruling{Standing: basket.Lost}
 	}
-	reserved := redeem(tx, d.Attempt) && !commits
-	if saved, found := savedResult(tx, request, d); found {
-		if commits && fate == marks.Open {
-			decisions.Abort(d.ID[:], ticketOf(d.Attempt))
+	if ruling, turnedDown := turnDown(home, request, d); turnedDown {
+		if commits {
+			marks.Vouch(tx)
 		}
-		return saved
+		return ruling
 	}
-	if fate == marks.Aborted && !reserved {
-		return basket.Ruling{Standing: basket.Aborted}
-	}
-	if commits {
-		if int64(decisions.Elapsed()) >= d.By {
-			decisions.Abort(d.ID[:], ticketOf(d.Attempt))
-			return basket.Ruling{Standing: basket.Aborted}
-		}
+	home.Spend(commits)
+	if d.Resolve(uint64(tx.Version())); commits {
 		var note [128]byte
-		decisions.Commit(d.ID[:], d.Commit.Append(note[:0]))
+		decisions.Commit(d.ID[:], d.AppendNote(note[:0]))
 	}
 	if tx.ChargeTo(d.Caller); d.Closes {
 		tx.Urge(kv.Closing)
 	}
-	saveResult(tx, request, d)
-	return basket.Ruling{Standing: basket.Accepted}
+	saveResult(tx, request, &d.Saving, &d.Result)
+	return basket.Ruling{Standing: basket.Accepted, DecidedAt: d.DecidedAt}
+}
+
+func turnDown(home kv.Home, request []byte, d *basket.Decision) (_ basket.Ruling, turnedDown bool) {
+	if saved, found := savedResult(home.Txn, request, &d.Saving); found {
+		return saved, true
+	}
+	openedAt, held := home.Holds(d.Ticket.Number)
+	return basket.Ruling{Standing: basket.Aborted}, !held || d.Ticket.Epoch != home.Epoch() || isTooLate(home, request, d, openedAt)
+}
+
+// isTooLate is for a decision whose ticket was given at some time.
+//
+// A subscriber of a request's key gets all the writes between its ticket and its refusal in one message. So that those spans
+// do not overlap for ever, none may cross from one period into the next.
+func isTooLate(home kv.Home, request []byte, d *basket.Decision, openedAt elapsed.Time) bool {
+	if len(d.Parts) > 0 {
+		return int64(home.Elapsed()-openedAt) >= min(cmp.Or(d.Within, marks.TicketLife), marks.TicketLife)
+	}
+	return openedAt>>d.PeriodBits != home.Elapsed()>>d.PeriodBits && home.IsWatched(request)
 }
 
 // Forget deletes a commit.
-func Forget(tx *kv.Txn, _ []byte, d *basket.Decision) basket.Ruling {
-	marks.DecisionsOf(tx).Forget(d.ID[:])
-	return basket.Ruling{Standing: basket.Accepted}
+func Forget(tx *kv.Txn, a basket.Attempt) { marks.DecisionsOf(tx).Forget(a.ID[:]) }
+
+// Position returns the last write that has taken effect. Any later one has not been acknowledged or read yet.
+func Position(tx *kv.Txn) uint64 { return uint64(marks.PartsOf(tx).Basis().Committed) }
+
+// Renew keeps a part's marks and its place, and reports whether its prepare waits to commit.
+func Renew(tx *kv.Txn, p basket.Part) (committing bool) {
+	return tx.TurnOf(p.Request(), p.Slot, 0).Renew(p.Name())
 }
 
-// Settle takes a part's marks away. It applies the other parts of a commit in the same write, if they are in this
-// ensemble, so that whoever reads or watches the whole of that sees no half of the request. Only huge ones are left.
-func Settle(tx *kv.Txn, p basket.Part, committed bool) {
-	parts, own := marks.PartsOf(tx), p.Number
-	if p.Turn > 0 && !committed {
-		turn := tx.TurnOf(p.Request(), p.Slot, 0)
-		if turn.NeedPart(p.Name()); turn.HasOnlyAge(p.Age) {
-			turn.Stay()
-		}
+// Leave gives up a part's place.
+func Leave(tx *kv.Txn, p basket.Part) { tx.TurnOf(p.Request(), p.Slot, 0).Leave() }
+
+// ReleasePart takes a part's marks away, and puts back what they held.
+func ReleasePart(tx *kv.Txn, p basket.Part) { marks.PartsOf(tx).Settle(p.Name(), false, 0) }
+
+// ApplyPart replaces a part's marks by their intents. It applies the other parts of its commit in the same write, if they are in this
+// ensemble, so that whoever reads or watches the whole of that sees no half of the request. It returns how many of those it has
+// left, at the end, because they are huge.
+func ApplyPart(tx *kv.Txn, s basket.Settlement) (left int) {
+	parts, position := marks.PartsOf(tx), table.Seq(s.Position)
+	parts.Settle(s.Name(), true, position)
+	for ; len(s.With) > 0 && tx.Work()+table.MaxKeyBytes*len(tx.Changes()) < table.MaxWriteBytes; s.With = s.With[1:] {
+		s.Number = s.With[0]
+		parts.Settle(s.Name(), true, position)
 	}
-	parts.Settle(p.Name(), committed)
-	for _, p.Number = range p.With {
-		if committed && p.Number != own && tx.Work()+table.MaxKeyBytes*len(tx.Changes()) < table.MaxWriteBytes {
-			parts.Settle(p.Name(), true)
-		}
-	}
+	marks.Vouch(tx)
+	return len(s.With)
 }

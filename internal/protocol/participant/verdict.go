@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/marks"
@@ -15,7 +14,7 @@ import (
 
 // An Orphan is what is left of an attempt whose home has given up its data.
 type Orphan struct {
-	// Commit has the places that are still marked.
+	// Commit has the parts that are still marked.
 	basket.Commit
 	Changes []Change
 	// CommitSurvives means that every part was prepared, and that the request very probably took effect.
@@ -32,22 +31,20 @@ type Change struct {
 // AttemptOf returns that of an entry which IsUnsettled.
 func AttemptOf(e table.Entry) basket.Attempt { return commitOf(e).Attempt }
 
-// commitOf returns the attempt of such an entry, with its place if it is a part.
+// commitOf returns the attempt of such an entry, with the part if it is a part.
 func commitOf(e table.Entry) basket.Commit {
 	if note, isPart := e.PartNote(); isPart {
-		r := codec.NewReader(note)
-		p := basket.ReadPart(&r)
-		return basket.Commit{Attempt: p.Attempt, Places: []basket.PartID{p.PartID}}
+		p := basket.ReadPartNote(note)
+		return basket.Commit{Attempt: p.Attempt, Parts: []basket.CommittedPart{{PartID: p.PartID}}}
 	}
 	note, _ := e.CommitNote()
-	r := codec.NewReader(note)
-	return basket.Commit{Attempt: basket.ReadCommit(&r).Attempt}
+	return basket.Commit{Attempt: basket.ReadCommitNote(note).Attempt}
 }
 
 // DoubtOf describes such an entry of a table.
 func DoubtOf(e table.Entry, keys *table.Table) Orphan {
 	d := Orphan{Commit: commitOf(e)}
-	if d.CommitSurvives = len(d.Places) == 0; d.CommitSurvives {
+	if d.CommitSurvives = len(d.Parts) == 0; d.CommitSurvives {
 		return d
 	}
 	for _, intent := range marks.IntentsOf(e, keys) {
@@ -99,10 +96,10 @@ func Gather(doubts []Orphan) (joined []Orphan) {
 			joined = append(joined, Orphan{Commit: basket.Commit{Attempt: d.Attempt}})
 		}
 		whole := &joined[len(joined)-1]
-		for _, place := range d.Places {
+		for _, part := range d.Parts {
 			// Two parts share a slot only if they change nothing.
-			if !slices.ContainsFunc(whole.Places, func(p basket.PartID) bool { return p.Slot == place.Slot }) {
-				whole.Places = append(whole.Places, place)
+			if !slices.ContainsFunc(whole.Parts, func(p basket.CommittedPart) bool { return p.Slot == part.Slot }) {
+				whole.Parts = append(whole.Parts, part)
 			}
 		}
 		whole.Changes, whole.CommitSurvives = append(whole.Changes, d.Changes...), whole.CommitSurvives || d.CommitSurvives
@@ -111,7 +108,7 @@ func Gather(doubts []Orphan) (joined []Orphan) {
 }
 
 // A Verdict is an operator's word on a Doubt, as a kv.Op for its home, where the parts' questions then find it. To apply, it
-// must have the places of every ensemble, since any other is released.
+// must have the parts of every ensemble, since any other is released.
 type Verdict struct {
 	basket.Commit
 	Apply bool
@@ -123,15 +120,15 @@ type Verdict struct {
 func (v *Verdict) Run(tx *kv.Txn) {
 	tx.Urge(kv.Settling)
 	decisions := marks.DecisionsOf(tx)
-	fate, _ := decisions.Fate(v.ID[:], ticketOf(v.Attempt))
+	fate, _ := decisions.Fate(v.ID[:], v.Generation)
 	v.Contradicted = fate != marks.Lost && v.Apply != (fate == marks.Committed)
 	switch {
 	case fate != marks.Lost:
 	case !v.Apply:
 		decisions.Dismiss(v.ID[:])
-	case len(v.Places) == 0:
+	case len(v.Parts) == 0:
 		decisions.Forget(v.ID[:])
 	default:
-		decisions.Commit(v.ID[:], v.Append(nil))
+		decisions.Commit(v.ID[:], v.AppendNote(nil))
 	}
 }

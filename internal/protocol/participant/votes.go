@@ -13,32 +13,21 @@ import (
 // ballot is one such step.
 type ballot struct {
 	kv.Turn
-	part    *basket.Part
-	errand  basket.Errand
+	queuing basket.Queuing
 	clauses []basket.Clause
 	// toldNeeds is set once the Turn has those of the clauses.
 	toldNeeds bool
-	// isOldest is set if its coordinator is of release 0.3, and may have the place that it asks for.
-	isOldest bool
 }
 
-func newBallot(tx *kv.Txn, p *basket.Part, clauses []basket.Clause) ballot {
-	errand, rank := p.Errand()
-	return ballot{Turn: tx.TurnOf(p.Request(), p.Slot, rank), part: p, errand: errand, clauses: clauses}
+func newBallot(tx *kv.Txn, p *basket.Ballot, clauses []basket.Clause) ballot {
+	return ballot{Turn: tx.TurnOf(p.Request(), p.Slot, p.Rank), queuing: p.Queuing, clauses: clauses}
 }
 
-// Check votes as Prepare would, as far as that can be told without marking anything. It is Busy only for marks, though.
-func Check(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
+// Check votes as Prepare would, as far as that can be told without marking anything. It is Busy only for marks and locks, though.
+func Check(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	b, before := newBallot(tx, &p, clauses), tx.Save()
-	switch b.errand {
-	case basket.Renew:
-		return basket.Vote{Busy: b.Renew(p.Name())}
-	case basket.Leave:
-		b.Leave()
-		return basket.Vote{}
-	}
 	result := rehearse(tx, p.Terms, clauses)
-	if result.Applied() && b.errand != basket.NoErrand {
+	if result.Applied() && b.queuing != basket.Unhindered {
 		marks.PartsOf(tx).TryMark(before, p.Name(), keysOf(nil, clauses))
 	}
 	if tx.RollBack(before); !result.Applied() && !tx.Blocked() {
@@ -50,54 +39,42 @@ func Check(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
 }
 
 // Prepare marks the keys of some clauses, if they would all apply, and it is the request's turn.
-func Prepare(tx *kv.Txn, p basket.Part, clauses []basket.Clause) basket.Vote {
-	b, before := newBallot(tx, &p, clauses), tx.Save()
-	try := rehearse
-	if p.Number == basket.Reservation {
-		try = reserve
-	}
-	vote := fitted(basket.Vote{Result: try(tx, p.Terms, clauses)}, p.Room)
-	passes := vote.Applied() && !vote.Busy && !tx.Blocked()
-	isBehind := passes && b.position().Ahead > 0
+func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
+	b, parts, before := newBallot(tx, &p, clauses), marks.PartsOf(tx), tx.Save()
+	vote := basket.Vote{Result: rehearse(tx, p.Terms, clauses)}
+	passes := vote.Applied() && !tx.Blocked()
+	isBehind := passes && b.turn().Ahead > 0
 	if passes && !isBehind {
 		var note [64]byte
-		stored, keys := basket.Part{Attempt: p.Attempt, PartID: p.PartID}, keysOf(make([][]byte, 0, 16), clauses)
-		vote.Lasts = marks.PartsOf(tx).Mark(before, p.Name(), stored.AppendNote(note[:0]), keys, p.Age.Microseconds())
-		if !tx.Blocked() && (marks.PartsOf(tx)).WritesWatched(keys) {
-			vote.AskForPlace(b.SyncTime())
-		}
+		vote.Lasts = parts.Mark(before, p.Name(), p.AppendNote(note[:0]), keysOf(make([][]byte, 0, 16), clauses), p.Age.Microseconds())
 	}
-	switch {
-	case isBehind || tx.Blocked():
-		vote = b.wait(basket.Vote{Busy: true, Size: vote.Size})
-	case vote.Busy:
-		vote = basket.Vote{Busy: true, Size: vote.Size}
-	default:
-		vote.Closes = tx.Urgency() == kv.Closing
-		for i := 0; i < len(tx.Changes()) && p.Insists; i++ {
-			vote.Size += len(tx.Changes()[i].Value)
-		}
+	if isBehind || tx.Blocked() {
+		vote = b.wait(basket.Vote{Busy: true})
+		b.ShowNothing()
 		return vote
 	}
-	b.ShowNothing()
+	vote.Closes, vote.Watched = tx.Urgency() == kv.Closing, len(vote.Versions) > 0 && parts.Basis().Audience != nil
+	for i := range tx.Changes() {
+		vote.Copied += len(tx.Changes()[i].Value)
+	}
 	return vote
 }
 
 // Look reads the keys of some clauses, with their stamps.
-func Look(tx *kv.Txn, p basket.Part, clauses []basket.Clause) (v basket.Vote) {
+func Look(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) (v basket.Vote) {
 	b := newBallot(tx, &p, clauses)
 	for i := range clauses {
 		v.Stamps = codec.AppendFixed(v.Stamps, tx.ValueStamp(clauses[i].Key))
 		v.Found = append(v.Found, find(tx, &clauses[i]))
 	}
-	if p.Insists && b.errand == basket.NoErrand { // So asks a coordinator of release 0.3.
-		b.StayBriefly()
-	}
-	for i := 0; i < len(clauses) && (p.Insists || b.hasCompany()); i++ {
+	for i := 0; i < len(clauses) && b.hasCompany(); i++ {
 		b.NeedStill(clauses[i].Key)
 	}
 	b.toldNeeds = true
-	if v = b.wait(fitted(v, p.Room)); tx.Blocked() {
+	if v.Size = v.FoundBytes(); v.Size > p.Room {
+		v.Busy, v.Found = true, nil
+	}
+	if v = b.wait(v); tx.Blocked() {
 		v.Busy, v.Stamps, v.Found = true, nil, nil
 		b.ShowNothing()
 	}
@@ -106,20 +83,17 @@ func Look(tx *kv.Txn, p basket.Part, clauses []basket.Clause) (v basket.Vote) {
 
 // hasCompany is false for nearly every step, which then has nothing to do with the queue.
 func (b *ballot) hasCompany() bool {
-	return !b.IsAlone() || b.Blocked() || b.errand != basket.NoErrand
+	return !b.IsAlone() || b.Blocked() || b.queuing != basket.Unhindered
 }
 
-func (b *ballot) position() (at basket.Position) {
+func (b *ballot) turn() (at basket.Turn) {
 	if !b.hasCompany() {
 		return at
 	}
-	if !b.toldNeeds {
-		for i := range b.clauses {
-			b.NeedMark(b.clauses[i].Key, b.clauses[i].Verb.Writes(), b.clauses[i].Pool)
-		}
-		b.toldNeeds = true
-		b.isOldest = b.errand == basket.NoErrand && b.HasOnlyAge(b.part.Age) && b.part.Turn > 0
+	for i := 0; i < len(b.clauses) && !b.toldNeeds; i++ {
+		b.NeedMark(b.clauses[i].Key, b.clauses[i].Verb.Writes(), b.clauses[i].Pool)
 	}
+	b.toldNeeds = true
 	at.Ahead, at.LastRank, at.Stalled = b.Standing()
 	at.SyncTime = b.SyncTime()
 	return at
@@ -127,7 +101,7 @@ func (b *ballot) position() (at basket.Position) {
 
 // wait completes a vote that has marked nothing, and gives the request a place if it wants one.
 func (b *ballot) wait(v basket.Vote) basket.Vote {
-	if v.SetPosition(b.position()); b.errand == basket.Stay || b.isOldest && v.Busy {
+	if v.Turn = b.turn(); b.queuing == basket.Stay {
 		b.Stay()
 	}
 	return v
@@ -164,25 +138,9 @@ func deleteOfOwnClaim(clauses []basket.Clause) int {
 	return 0
 }
 
-// reserve is rehearse for a reservation, which is one DEL of a key that must be absent.
-func reserve(tx *kv.Txn, _ basket.Terms, clauses []basket.Clause) basket.Result {
-	if _, present := tx.Get(clauses[0].Key); present || len(clauses) > 1 || clauses[0].Verb != basket.Delete {
-		return basket.Result{Failed: 1}
-	}
-	marks.PartsOf(tx).Reserve(clauses[0].Key)
-	return basket.Result{}
-}
-
 func keysOf(keys [][]byte, clauses []basket.Clause) [][]byte {
 	for i := range clauses {
 		keys = append(keys, clauses[i].Key)
 	}
 	return keys
-}
-
-func fitted(v basket.Vote, room int) basket.Vote {
-	if v.Size = v.FoundBytes(); v.Size > room {
-		v.Busy, v.Found = true, nil
-	}
-	return v
 }

@@ -1,8 +1,6 @@
 package table
 
 import (
-	"bytes"
-
 	"github.com/brightgate/tutti/internal/base/codec"
 )
 
@@ -164,8 +162,7 @@ func Weighed(old, change Entry) (from, to Entry, counts bool) {
 	switch {
 	case change.IsMark():
 		m := ReadMark(change)
-		placing := old.IsMark() && bytes.Equal(ReadMark(old).Writer, m.Writer)
-		return m.Base, m.Intent, m.IsWritten() && !placing
+		return m.Base, m.Intent, m.IsWritten()
 	case IsReserved(change.Key), change.Kind == Saved, old.IsMark(), old.IsPool() && change.IsPool():
 		return old, change, false
 	}

@@ -19,9 +19,6 @@ func (m Mark) ChangesValue() bool {
 // Takes reports whether the intent is a new claim.
 func (m Mark) Takes() bool { return m.Intent.Form() == ClaimForm && m.ChangesValue() }
 
-// TakesAt reports whether that claim has a version. It has its part's, unless it had ended before that was placed.
-func (m Mark) TakesAt(version Seq) bool { return m.Takes() && m.Intent.Version == version }
-
 // undecided sums up a table's parts and marks. It follows from the entries, so every peer has it.
 type undecided struct {
 	parts int32

@@ -15,10 +15,10 @@ import (
 // A backlog is what a topic has not been sent, because some of its keys are in doubt. It puts each request across slots
 // where that belongs in the ensemble's history, although its changes are known only once it is settled:
 //
-//   - A request that was placed belongs at the write that placed it. If its reply is saved under one of the topic's own
-//     keys, it belongs with that instead.
-//   - Of any other, it is known only that it came between the writes that marked and settled it. Those two and all
+//   - A request belongs with the write that is its position.
+//   - Of one that has none, it is known only that it came between the writes that marked and settled it. Those two and all
 //     between them make one message.
+//   - So do the writes between a refusal's ticket and its reply.
 //   - A key whose timer ran out under its mark ends at the write that ended the others of that timer.
 //
 // A write waits for the doubts that began before it. Later ones matter only if it is joined with later writes.
@@ -26,18 +26,21 @@ type backlog struct {
 	prefix string
 	// writes is in the order of seqs.
 	writes []*heldWrite
-	doubts map[*marks.OpenPart]span
+	doubts map[*marks.OpenPart]beginning
 	pools  hanging
 	taken  takenPools
 	bytes  int
 }
 
 func newBacklog(prefix string) *backlog {
-	return &backlog{prefix: prefix, doubts: map[*marks.OpenPart]span{}, pools: hanging{}, taken: takenPools{}}
+	return &backlog{prefix: prefix, doubts: map[*marks.OpenPart]beginning{}, pools: hanging{}, taken: takenPools{}}
 }
 
-// A span has the write at which a doubt began, and the one at which its changes belong if it is Placed.
-type span struct{ from, place *heldWrite }
+// A beginning is where a doubt began: at a write, or just after it.
+type beginning struct {
+	from  *heldWrite
+	after bool
+}
 
 type heldWrite struct {
 	// first is below seq if it has taken in earlier writes. MadeAt is when that one was made.
@@ -47,11 +50,10 @@ type heldWrite struct {
 	earlier, entries []byte
 	// doubts counts those that began here, and have not ended.
 	doubts int
-	// until is the earliest write with which its message may end.
-	until table.Seq
-	// deferred has the keys that got their version here, but are sent with the write deferredTo.
-	deferred   []string
-	deferredTo table.Seq
+	// until is the earliest write with which its message may end, and nextUntil is that for whatever follows the write itself.
+	until, nextUntil table.Seq
+	// isPosition is set if a request across slots belongs here, which has happened after the write itself.
+	isPosition bool
 	// ended has the marked keys that end here. Several requests may check each.
 	ended map[string]bool
 	pools map[string]*poolNews
@@ -70,41 +72,42 @@ func (b *backlog) reach(seq table.Seq, madeAt mono.Time) *heldWrite {
 	return b.writes[len(b.writes)-1]
 }
 
+// at returns the write with a seq that is no earlier than the first. That may have brought the topic nothing so far.
+func (b *backlog) at(seq table.Seq) *heldWrite {
+	i, found := slices.BinarySearchFunc(b.writes, seq, func(w *heldWrite, seq table.Seq) int { return cmp.Compare(w.seq, seq) })
+	if !found {
+		b.writes = slices.Insert(b.writes, i, &heldWrite{first: seq, seq: seq, madeAt: b.writes[i-1].madeAt})
+		b.bytes += heldWriteBytes
+	}
+	return b.writes[i]
+}
+
 // add takes in the topic's share of a write, and copies the entries.
 func (b *backlog) add(seq table.Seq, madeAt mono.Time, entries []byte, events []marks.PartEvent) {
-	w := b.reach(seq, madeAt)
+	isFirst, w := len(b.writes) == 0, b.reach(seq, madeAt)
 	settled := map[string]settledKey{}
 	for _, e := range events {
-		switch s := b.doubts[e.OpenPart]; e.Kind {
-		case marks.PartOpens:
+		switch began := b.doubts[e.OpenPart]; e.Kind {
+		case marks.PartOpens, marks.KeyLocks:
 			w.doubts++
-			b.doubts[e.OpenPart] = span{w, w}
-		case marks.PartCommits:
-			if len(entries) > 0 && e.Placed {
-				s.from.deferred, s.from.deferredTo = append(s.from.deferred, e.Keys...), seq
-				b.doubts[e.OpenPart] = span{s.from, w}
+			if b.doubts[e.OpenPart] = (beginning{w, e.Kind == marks.KeyLocks}); isFirst && e.Kind == marks.KeyLocks {
+				w.first = seq + 1 // The write itself has been sent.
 			}
-		case marks.PartSettles:
-			// If a take was placed before the first snapshot, that may have a later version of its pool.
-			placed := e.Placed && !slices.ContainsFunc(e.Marked, func(k marks.MarkedKey) bool { return b.watchesPoolOf(&k) && k.Taken.Version < s.from.seq })
-			if !placed {
-				s.place = w
-			}
-			for i := range e.Marked {
-				k := settledKey{&e.Marked[i], s, e.Applied && e.Marked[i].Written, placed}
-				if k.changed && b.watchesPoolOf(k.MarkedKey) {
-					k.countTake(w)
-				}
-				if b.countClaims(k, w); strings.HasPrefix(k.Key, b.prefix) {
-					settled[k.Key] = k
-					b.endOnTime(k)
-				}
-			}
-			s.from.doubts--
-			delete(b.doubts, e.OpenPart)
+			continue
 		case marks.PoolTurns:
 			w.newsOf(e.Keys[0]).turn = e.Pool
+			continue
+		case marks.PartSettles:
+			b.settle(e.Hindsight, began.from, w, settled)
+		case marks.KeyRefused:
+			if began.after {
+				began.from.nextUntil = seq
+			} else {
+				began.from.until = seq
+			}
 		}
+		b.doubts[e.OpenPart].from.doubts--
+		delete(b.doubts, e.OpenPart)
 	}
 	for r := codec.NewReader(entries); r.More(); {
 		e := table.ReadEntry(&r)
@@ -118,8 +121,23 @@ func (b *backlog) add(seq table.Seq, madeAt mono.Time, entries []byte, events []
 	}
 }
 
-func (b *backlog) watchesPoolOf(k *marks.MarkedKey) bool {
-	return k.Taken != nil && strings.HasPrefix(string(k.Taken.Key), b.prefix)
+// settle takes in a part that has had its marks from one write to another, and adds the topic's keys among those to a map.
+func (b *backlog) settle(h *marks.Hindsight, from, settling *heldWrite, settled map[string]settledKey) {
+	// A position from before the topic's first snapshot is of no use, since that may have a later version of a pool.
+	s := span{from, settling, h.Position >= from.seq && h.Position != 0}
+	if s.positioned {
+		s.place = b.at(h.Position)
+	}
+	for i := range h.Marked {
+		k := settledKey{&h.Marked[i], s, h.Applied && h.Marked[i].Written, h.Position}
+		if k.changed && k.Taken != nil && strings.HasPrefix(string(k.Taken.Key), b.prefix) {
+			k.countTake(settling)
+		}
+		if b.countClaims(k, settling); strings.HasPrefix(k.Key, b.prefix) {
+			settled[k.Key] = k
+			b.endOnTime(k)
+		}
+	}
 }
 
 func (b *backlog) put(w *heldWrite, e table.Entry) {
@@ -128,16 +146,25 @@ func (b *backlog) put(w *heldWrite, e table.Entry) {
 	b.bytes += len(w.entries)
 }
 
-// A settledKey is one of a doubt that has ended.
+// A span has the write at which a part's doubt began, and the one with which its changes are sent.
+type span struct {
+	from, place *heldWrite
+	positioned  bool
+}
+
+// A settledKey is one of a part that has been settled.
 type settledKey struct {
 	*marks.MarkedKey
 	span
-	changed, placed bool
+	changed  bool
+	position table.Seq
 }
 
 // takePlace returns the write at which the topic is to be shown something that the request has done.
 func (k settledKey) takePlace() *heldWrite {
-	if !k.placed {
+	if k.positioned {
+		k.place.isPosition = true
+	} else {
 		k.from.until = k.place.seq
 	}
 	return k.place
@@ -151,18 +178,13 @@ func (k settledKey) endedAt() table.Seq {
 	return k.Base.EndedAt
 }
 
-// endOf returns the write at which a key has ended under its mark. That may have brought the topic nothing so far.
+// endOf returns the write at which a key has ended under its mark.
 func (b *backlog) endOf(k settledKey) *heldWrite {
 	seq := max(k.endedAt(), k.from.seq)
 	if k.changed {
 		seq = max(seq, k.takePlace().seq)
 	}
-	at, found := slices.BinarySearchFunc(b.writes, seq, func(w *heldWrite, seq table.Seq) int { return cmp.Compare(w.seq, seq) })
-	if !found {
-		b.writes = slices.Insert(b.writes, at, &heldWrite{first: seq, seq: seq, madeAt: b.writes[at-1].madeAt})
-		b.bytes += heldWriteBytes
-	}
-	return b.writes[at]
+	return b.at(seq)
 }
 
 // endOnTime takes the place of the delete that comes with the settling, if the key's timer has run out.
@@ -173,7 +195,9 @@ func (b *backlog) endOnTime(k settledKey) {
 	end := b.endOf(k)
 	lived := k.changed && end != k.place
 	if lived {
-		b.put(k.place, k.Intent.Shown)
+		shown := k.Intent.Shown
+		shown.Version = max(shown.Version, k.position)
+		b.put(k.place, shown)
 	}
 	if (lived || k.Base.Present) && !end.ended[k.Key] {
 		if end.ended == nil {
@@ -224,8 +248,11 @@ func (b *backlog) next() *heldWrite {
 		if w.earlier != nil {
 			w.entries, w.earlier = append(w.earlier, w.entries...), nil
 		}
-		if w.first < w.seq && len(w.deferred) > 0 && deletesAny(w.entries, w.deferred) {
-			w.until = max(w.until, w.deferredTo) // A delete has its message's version, which would be above the key's next.
+		if w.isPosition {
+			w.until = max(w.until, w.nextUntil)
+		}
+		if w.nextUntil > w.seq {
+			b.writes[0].until = max(b.writes[0].until, w.nextUntil)
 		}
 		if w.until > w.seq {
 			later := b.writes[0]

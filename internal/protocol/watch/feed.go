@@ -14,11 +14,13 @@
 package watch
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/marks"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -31,6 +33,8 @@ type Feed struct {
 	hub      *Hub
 	// queries counts those that Admit has taken and the hub has not dropped. Only Admit raises it.
 	queries atomic.Int32
+	// starting counts the watches among those that the hub has yet to give a topic.
+	starting atomic.Int32
 	// uncommitted is in the order of seqs.
 	uncommitted []record
 
@@ -44,7 +48,7 @@ type Feed struct {
 	topicsMu sync.Mutex
 }
 
-// record is one piece of news for the hub: a write, a query that starts or ends, or the end of a feed.
+// record is one piece of news for the hub: a write or news of a lock, a query that starts or ends, or the end of a feed.
 type record struct {
 	kind recordKind
 	feed *Feed
@@ -93,6 +97,9 @@ func (f *Feed) Wanted() bool { return f != nil && f.queries.Load() > 0 }
 
 // Watches implements kv.Audience.
 func (f *Feed) Watches(key []byte) (watched bool) {
+	if f.starting.Load() > 0 {
+		return true
+	}
 	f.topicsMu.Lock()
 	defer f.topicsMu.Unlock()
 	topicsOf(&f.audience, key, func(*topic) { watched = true })
@@ -100,18 +107,26 @@ func (f *Feed) Watches(key []byte) (watched bool) {
 }
 
 // Settles implements kv.Audience.
-func (f *Feed) Settles(part []byte, committed bool) (placed bool) {
-	return f.doubts != nil && f.doubts.Settles(part, committed)
+func (f *Feed) Settles(part []byte, committed bool, position table.Seq) {
+	f.doubts.Settles(part, committed, position)
 }
 
-// NeedsParts reports whether FollowParts must come before a query is admitted.
-func (f *Feed) NeedsParts(q *Query, keys *table.Table) bool {
-	return !q.IsWait() && f.doubts == nil && keys.HasParts()
-}
+// FollowsParts reports whether the feed is Wanted, and has been since a FollowParts. Only then may it be a kv.Audience, or be
+// given a watch while there are parts or locks.
+func (f *Feed) FollowsParts() bool { return f.Wanted() && f.doubts != nil }
 
-// FollowParts is given entries that include all the table's parts.
-func (f *Feed) FollowParts(seq table.Seq, keys *table.Table, horizon *table.Horizon, unsettled []table.Entry) {
+// FollowParts is given entries that include all the table's parts, and the keys of undecided requests.
+func (f *Feed) FollowParts(seq table.Seq, keys *table.Table, horizon *table.Horizon, unsettled []table.Entry, locked iter.Seq[string]) {
 	f.doubts = marks.OpenPartsOf(seq, keys, horizon, unsettled)
+	for key := range locked {
+		f.doubts.FollowLock(key, kv.Locked)
+	}
+}
+
+// NoteLock takes in news of a request's key, given the last write. It waits in line with the writes.
+func (f *Feed) NoteLock(seq table.Seq, key string, news kv.LockNews, now mono.Time) {
+	event := f.doubts.FollowLock(key, news)
+	f.uncommitted = append(f.uncommitted, record{kind: written, feed: f, seq: seq, madeAt: now, doubts: []marks.PartEvent{event}})
 }
 
 // Admit starts a query at the leader's present state, which is that after write seq. The state may
@@ -123,8 +138,9 @@ func (f *Feed) Admit(q *Query, keys *table.Table, horizon *table.Horizon, seq ta
 		r.differs = q.differs(keys, horizon)
 	} else {
 		if f.doubts == nil {
-			f.FollowParts(seq, keys, horizon, nil)
+			f.doubts = marks.OpenPartsOf(seq, keys, horizon, nil)
 		}
+		f.starting.Add(1)
 		snapshot := keys.Snapshot()
 		r.snapshot, r.takenAt, r.doubts = &snapshot, now, f.doubts.Open()
 		r.small = keys.Bytes() <= chunkBytes

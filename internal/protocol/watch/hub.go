@@ -300,6 +300,9 @@ func (a *audience) endWaits(h *Hub, key []byte) {
 
 func (h *Hub) start(r *record) {
 	q, f := r.query, r.feed
+	if !q.IsWait() {
+		defer f.starting.Add(-1)
+	}
 	if r.differs || !q.current() {
 		f.queries.Add(-1)
 		q.Refuse()

@@ -1,8 +1,6 @@
 package watch
 
 import (
-	"slices"
-
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -23,14 +21,4 @@ func withoutUndoneDeletes(changes []byte) []byte {
 		}
 	}
 	return kept
-}
-
-func deletesAny(changes []byte, keys []string) bool {
-	deleted := map[string]bool{}
-	for r := codec.NewReader(changes); r.More(); {
-		if e := table.ReadEntry(&r); e.Deletes() {
-			deleted[string(e.Key)] = true
-		}
-	}
-	return slices.ContainsFunc(keys, func(key string) bool { return deleted[key] })
 }

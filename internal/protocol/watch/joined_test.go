@@ -27,18 +27,21 @@ func TestNoKeyIsSetAfterItsDeleteInOneMessage(t *testing.T) {
 	}
 }
 
+func deletes(entries []byte, key string) bool {
+	return bytes.Contains(entries, table.Entry{Key: []byte(key)}.Append(nil))
+}
+
 func TestNoJoinedDeleteGetsAVersionAboveThatOfItsKeysNextWrite(t *testing.T) {
-	b, unplaced, placed := newBacklog(""), new(marks.OpenPart), &marks.OpenPart{Keys: []string{"a"}, Placed: true}
-	event := func(d *marks.OpenPart, kind marks.PartEventKind) []marks.PartEvent {
-		return []marks.PartEvent{{OpenPart: d, Kind: kind}}
-	}
-	b.add(1, 1, table.Entry{Key: []byte("a")}.Append(nil), event(unplaced, marks.PartOpens))
-	b.add(2, 1, nil, event(placed, marks.PartOpens))
-	b.add(3, 1, table.Entry{Key: []byte("b"), Version: 1}.Append(nil), applied(unplaced, "b"))
-	b.add(4, 1, table.Entry{Key: []byte("request"), Version: 4}.Append(nil), event(placed, marks.PartCommits))
-	b.add(5, 1, table.Entry{Key: []byte("a"), Version: 2}.Append(nil), applied(placed, "a"))
-	if w := b.next(); w.seq != 4 || deletesAny(w.entries, placed.Keys) {
-		t.Errorf("message %d is %q", w.seq, w.entries)
+	b, old, positioned := newBacklog(""), new(marks.OpenPart), &marks.OpenPart{Keys: []string{"a"}}
+	settles := applied(positioned, "a")
+	settles[0].Position = 4
+	b.add(1, 1, table.Entry{Key: []byte("a")}.Append(nil), []marks.PartEvent{{OpenPart: old, Kind: marks.PartOpens}})
+	b.add(2, 1, nil, []marks.PartEvent{{OpenPart: positioned, Kind: marks.PartOpens}})
+	b.add(3, 1, table.Entry{Key: []byte("b"), Version: 1}.Append(nil), applied(old, "b"))
+	set := table.Entry{Key: []byte("a"), Version: 4}.Append(nil)
+	b.add(5, 1, set, settles)
+	if first, second := b.next(), b.next(); first.seq != 3 || !deletes(first.entries, "a") || second.seq != 4 || !bytes.Equal(second.entries, set) {
+		t.Errorf("message %d is %q, and message %d is %q", first.seq, first.entries, second.seq, second.entries)
 	}
 }
 
@@ -48,14 +51,15 @@ func TestAPoolThatEndsAmongJoinedWritesIsDeleted(t *testing.T) {
 		return marks.PartEvent{OpenPart: &marks.OpenPart{Keys: []string{pool}}, Kind: marks.PoolTurns,
 			Pool: &marks.PoolTurn{Shown: table.Entry{Key: []byte(pool), Version: version}, Hangs: version != 0}}
 	}
-	b, unplaced, release := newBacklog(""), new(marks.OpenPart), &marks.OpenPart{Keys: []string{"claim", pool}, Placed: true}
+	b, old, release := newBacklog(""), new(marks.OpenPart), &marks.OpenPart{Keys: []string{"claim", pool}}
 	released := applied(release, "claim")
+	released[0].Position = 3
 	released[0].Marked[0].Base = marks.Hidden{Present: true, Pool: &pool}
-	b.add(2, 1, nil, []marks.PartEvent{{OpenPart: unplaced, Kind: marks.PartOpens}})
+	b.add(2, 1, nil, []marks.PartEvent{{OpenPart: old, Kind: marks.PartOpens}})
 	b.add(3, 1, nil, []marks.PartEvent{{OpenPart: release, Kind: marks.PartOpens}, turn(1)})
 	b.add(4, 1, table.Entry{Key: []byte("claim")}.Append(table.Entry{Key: []byte(pool)}.Append(nil)), append(released, turn(0)))
-	b.add(5, 1, table.Entry{Key: []byte("seat"), Version: 2}.Append(nil), applied(unplaced, "seat"))
-	if w := b.next(); w.seq != 5 || !deletesAny(w.entries, []string{pool}) || b.bytes != 0 {
+	b.add(5, 1, table.Entry{Key: []byte("seat"), Version: 2}.Append(nil), applied(old, "seat"))
+	if w := b.next(); w.seq != 5 || !deletes(w.entries, pool) || b.bytes != 0 {
 		t.Errorf("message %d is %q, and %d bytes are left", w.seq, w.entries, b.bytes)
 	}
 }

@@ -7,9 +7,9 @@ import (
 
 // A revision gathers changes to a write's entries, so that any number of them cost one pass. It adds each key at most once.
 type revision struct {
-	// before and entries lose the dropped keys, and added follows them.
-	before, entries, added []byte
-	dropped, keys          map[string]bool
+	// entries loses the dropped keys, and added follows it.
+	entries, added []byte
+	dropped, keys  map[string]bool
 }
 
 // had reports whether the write has come with an entry of this key.
@@ -36,14 +36,12 @@ func (v *revision) replace(e table.Entry) {
 }
 
 func (v *revision) result() (kept []byte) {
-	if v.before == nil && v.dropped == nil {
+	if v.dropped == nil {
 		return v.entries
 	}
-	for _, entries := range [...][]byte{v.before, v.entries} {
-		for r := codec.NewReader(entries); r.More(); {
-			if e := table.ReadEntry(&r); !v.dropped[string(e.Key)] {
-				kept = e.Append(kept)
-			}
+	for r := codec.NewReader(v.entries); r.More(); {
+		if e := table.ReadEntry(&r); !v.dropped[string(e.Key)] {
+			kept = e.Append(kept)
 		}
 	}
 	return append(kept, v.added...)

@@ -12,18 +12,18 @@ import (
 
 func TestAWriteIsNotCopiedForEachOfItsPools(t *testing.T) {
 	const takes, version = 300, 2
-	b, d := newBacklog(""), &marks.OpenPart{Placed: true}
-	placing, settled := []marks.PartEvent{{OpenPart: d, Kind: marks.PartOpens}}, &marks.Hindsight{Applied: true}
+	b, d := newBacklog(""), new(marks.OpenPart)
+	opening, settled := []marks.PartEvent{{OpenPart: d, Kind: marks.PartOpens}}, &marks.Hindsight{Applied: true, Position: version}
 	var entries []byte
 	for i := range takes {
 		name, claim := fmt.Sprintf("pool%01000d", i), fmt.Sprintf("claim%01000d", i)
 		pool := table.Entry{Key: []byte(name), Value: []byte("6"), Version: version}
-		placing = append(placing, marks.PartEvent{OpenPart: &marks.OpenPart{Keys: []string{name}}, Kind: marks.PoolTurns,
+		opening = append(opening, marks.PartEvent{OpenPart: &marks.OpenPart{Keys: []string{name}}, Kind: marks.PoolTurns,
 			Pool: &marks.PoolTurn{Shown: table.Entry{Key: pool.Key, Value: pool.Value}, Hangs: true}})
 		settled.Marked = append(settled.Marked, marks.MarkedKey{Key: claim, Written: true, Intent: marks.Hidden{Present: true, Pool: &name}, Taken: &pool})
 		entries = pool.Append(table.Entry{Key: []byte(claim), Value: []byte("1"), Version: version}.Append(entries))
 	}
-	b.add(version, 1, nil, placing)
+	b.add(version, 1, nil, opening)
 	b.add(version+1, 1, entries, []marks.PartEvent{{OpenPart: d, Kind: marks.PartSettles, Hindsight: settled}})
 
 	var before, after runtime.MemStats

@@ -9,7 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-// A placed take gives its pool the version of its place, but the table has that only once it is settled. So the pool is
+// A take gives its pool the version of its position, but the table has that only once it is settled. So the pool is
 // sent with the claim, and is left out of later writes in which the table is only catching up.
 
 // takenPools has, by their keys, the pools with such takes under way at the write up to which a backlog has been sent.
@@ -19,25 +19,23 @@ type takenPool struct {
 	takes int
 	// highest is the highest version that has been sent since they began.
 	highest table.Seq
-	// shownAt is the last write with which one of them is sent. EndsAt, unless zero, is the one to which a delete has been put off.
-	shownAt, endsAt table.Seq
 }
 
 // takeNews is what one write adds to that. Shown, unless nil, is the pool as a take that belongs there leaves it.
 type takeNews struct {
-	takes   int
-	shownAt table.Seq
-	shown   *table.Entry
+	takes int
+	shown *table.Entry
 }
 
-// countTake notes a placed take that has applied.
+// countTake notes a take that has applied.
 func (k settledKey) countTake(settling *heldWrite) {
-	pool := string(k.Taken.Key)
-	first := k.from.newsOf(pool)
-	first.takes, first.shownAt = first.takes+1, max(first.shownAt, k.takePlace().seq)
-	settling.newsOf(pool).takes--
-	if k.placed {
-		k.place.newsOf(pool).shown = k.Taken
+	place, pool := k.takePlace(), string(k.Taken.Key)
+	if k.positioned {
+		shown := *k.Taken
+		shown.Version = k.position
+		place.newsOf(pool).shown = &shown
+		place.newsOf(pool).takes++
+		settling.newsOf(pool).takes--
 	}
 }
 
@@ -50,10 +48,7 @@ func (ts takenPools) correct(w *heldWrite, h hanging) {
 			ts[key] = new(takenPool)
 		}
 		if p := ts[key]; p != nil {
-			p.takes, p.shownAt = p.takes+news.takes, max(p.shownAt, news.shownAt)
-			if p.endsAt == w.seq {
-				v.before = table.Entry{Key: []byte(key)}.Append(v.before)
-			}
+			p.takes += news.takes
 		}
 		if hasEnded := h[key].turn != nil && h[key].sent == 0; news.shown != nil && !hasEnded {
 			v.replace(*news.shown)
@@ -65,7 +60,7 @@ func (ts takenPools) correct(w *heldWrite, h hanging) {
 	var kept []byte
 	for r := codec.NewReader(w.entries); r.More(); {
 		e := table.ReadEntry(&r)
-		if p := ts[string(e.Key)]; p == nil || p.isNews(&e, w) {
+		if p := ts[string(e.Key)]; p == nil || p.isNews(&e) {
 			kept = e.Append(kept)
 		}
 	}
@@ -83,17 +78,12 @@ func (ts takenPools) correct(w *heldWrite, h hanging) {
 }
 
 // isNews keeps the version of the pool's next entry from falling, and reports whether subscribers lack that entry.
-func (p *takenPool) isNews(e *table.Entry, w *heldWrite) bool {
-	switch p.endsAt = 0; {
-	case !e.Deletes():
-		isNews := e.Version > p.highest
-		p.highest = max(p.highest, e.Version)
-		e.Version = p.highest
-		return isNews
-	case p.shownAt > w.seq:
-		// A delete has its message's version, which would be above that take's.
-		p.endsAt, w.until = p.shownAt, max(w.until, p.shownAt)
-		return false
+func (p *takenPool) isNews(e *table.Entry) bool {
+	if e.Deletes() {
+		return true
 	}
-	return true
+	isNews := e.Version > p.highest
+	p.highest = max(p.highest, e.Version)
+	e.Version = p.highest
+	return isNews
 }

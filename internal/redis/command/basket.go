@@ -67,32 +67,77 @@ func (e *Estimate) Exec(tx *kv.Txn, _ *wire.Output) *wire.Error {
 
 type execFunc = func(*kv.Txn, Args, *wire.Output) *wire.Error
 
-func atHome(step func(*kv.Txn, []byte, *basket.Decision) basket.Ruling) execFunc {
+// decode reads a step's message, which must be for the slot of its key.
+func decode[M any](args Args, read func(*codec.Reader) M, slotOf func(*M) int) (M, *wire.Error) {
+	r := codec.NewReader(args[2])
+	m := read(&r)
+	if r.Finish() != nil || slotOf(&m) != slot.Of(args[1]) {
+		return m, errStep
+	}
+	return m, nil
+}
+
+func writeRuling(out *wire.Output, ruling basket.Ruling) {
+	var room [64]byte
+	out.Bulk(ruling.Append(room[:0]))
+}
+
+func open(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	o, err := decode(args, basket.ReadOpening, func(o *basket.Opening) int { return o.Home })
+	if err == nil {
+		writeRuling(out, participant.Open(tx, args[1], &o))
+	}
+	return err
+}
+
+func decide(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	d, err := decode(args, basket.ReadDecision, func(d *basket.Decision) int { return d.Home })
+	if err == nil {
+		writeRuling(out, participant.Decide(tx, args[1], &d))
+	}
+	return err
+}
+
+func atHome(step func(*kv.Txn, basket.Attempt)) execFunc {
 	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
-		r := codec.NewReader(args[2])
-		d := basket.ReadDecision(&r)
-		if r.Finish() != nil || d.Home != slot.Of(args[1]) {
-			return errStep
+		a, err := decode(args, basket.ReadAttempt, func(a *basket.Attempt) int { return a.Home })
+		if err == nil {
+			step(tx, a)
+			out.Text("")
 		}
-		var room [64]byte
-		ruling := step(tx, args[1], &d)
-		out.Bulk(ruling.Append(room[:0]))
-		return nil
+		return err
 	}
 }
 
 func readPart(args Args) (basket.Part, *wire.Error) {
-	r := codec.NewReader(args[2])
-	p := basket.ReadPart(&r)
-	if r.Finish() != nil || p.Slot != slot.Of(args[1]) {
-		return p, errStep
-	}
-	return p, nil
+	return decode(args, basket.ReadPart, func(p *basket.Part) int { return p.Slot })
 }
 
-func inSlot(step func(*kv.Txn, basket.Part, []basket.Clause) basket.Vote) execFunc {
+func renew(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	p, err := readPart(args)
+	if err == nil {
+		out.Bulk(codec.AppendBool(nil, participant.Renew(tx, p)))
+	}
+	return err
+}
+
+func leave(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	p, err := readPart(args)
+	if err == nil {
+		participant.Leave(tx, p)
+		out.Text("")
+	}
+	return err
+}
+
+func position(tx *kv.Txn, _ Args, out *wire.Output) *wire.Error {
+	out.Bulk(codec.AppendUint(nil, participant.Position(tx)))
+	return nil
+}
+
+func inSlot(step func(*kv.Txn, basket.Ballot, []basket.Clause) basket.Vote) execFunc {
 	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
-		p, err := readPart(args)
+		p, err := decode(args, basket.ReadBallot, func(b *basket.Ballot) int { return b.Slot })
 		if err == nil {
 			var room [64]byte
 			var vote basket.Vote
@@ -110,24 +155,21 @@ func inSlot(step func(*kv.Txn, basket.Part, []basket.Clause) basket.Vote) execFu
 	}
 }
 
-func settle(committed bool) execFunc {
-	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
-		p, err := readPart(args)
-		if err == nil {
-			marks.PartsOf(tx).CheckKey(p.Name(), args[1])
-			participant.Settle(tx, p, committed)
-			out.Text("")
-		}
-		return err
+func apply(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+	s, err := decode(args, basket.ReadSettlement, func(s *basket.Settlement) int { return s.Slot })
+	if err == nil {
+		marks.PartsOf(tx).CheckKey(s.Name(), args[1])
+		out.Bulk(codec.AppendUint(nil, participant.ApplyPart(tx, s)))
 	}
+	return err
 }
 
-func place(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+func release(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	p, err := readPart(args)
 	if err == nil {
 		marks.PartsOf(tx).CheckKey(p.Name(), args[1])
-		placing := participant.Place(tx, p)
-		out.Bulk(placing.Append(nil))
+		participant.ReleasePart(tx, p)
+		out.Text("")
 	}
 	return err
 }

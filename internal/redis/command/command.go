@@ -129,14 +129,18 @@ var All = []*Spec{
 
 	{"tutti.stamp", -2, reads, allKeys, stamp},
 
-	{basket.OpenCommand, 3, reads, oneKey, atHome(participant.Open)},
+	{basket.OpenCommand, 3, reads, oneKey, open},
+	{basket.KeepCommand, 3, reads, oneKey, atHome(participant.Keep)},
+	{basket.CloseCommand, 3, reads, oneKey, atHome(participant.Close)},
+	{basket.RenewCommand, 3, reads, oneKey, renew},
+	{basket.LeaveCommand, 3, reads, oneKey, leave},
+	{basket.PositionCommand, 2, reads, oneKey, position},
 	{basket.LookCommand, -5, reads, firstKeyAnd(inPart), inSlot(participant.Look)},
 	{basket.CheckCommand, -5, reads, firstKeyAnd(inPart), inSlot(participant.Check)},
 	{basket.PrepareCommand, -5, writes, firstKeyAnd(inPart), inSlot(participant.Prepare)},
-	{basket.DecideCommand, 3, writes, oneKey, atHome(participant.Decide)},
-	{basket.ApplyCommand, 3, writes, oneKey, settle(true)},
-	{basket.ReleaseCommand, 3, writes, oneKey, settle(false)},
-	{basket.PlaceCommand, 3, writes, oneKey, place},
+	{basket.DecideCommand, 3, writes, oneKey, decide},
+	{basket.ApplyCommand, 3, writes, oneKey, apply},
+	{basket.ReleaseCommand, 3, writes, oneKey, release},
 	{basket.ForgetCommand, 3, writes, oneKey, atHome(participant.Forget)},
 
 	{"ping", -1, reads, Keys{}, ping},

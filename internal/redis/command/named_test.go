@@ -26,8 +26,14 @@ func (l *leader) commit(run func(*kv.Txn)) *kv.Txn {
 	tx := new(kv.Txn)
 	tx.Begin(l.Basis)
 	run(tx)
-	if l.Queue.Note(tx); !tx.Blocked() && len(tx.Changes()) > 0 {
+	if l.Queue.Note(tx); tx.Blocked() {
+		return tx
+	}
+	if len(tx.Changes()) > 0 {
 		l.apply(tx.Changes())
+	}
+	if tx.HandlesTicket() {
+		l.Tickets.Note(tx)
 	}
 	return tx
 }
@@ -37,7 +43,7 @@ func (l *leader) apply(changes []table.Entry) {
 		l.Queue.NoteChange(&change, l.Next)
 		l.Keys.Apply(change)
 	}
-	l.Horizon, l.Next = l.Keys.Horizon(), l.Next+1
+	l.Horizon, l.Committed, l.Next = l.Keys.Horizon(), l.Next, l.Next+1
 }
 
 // sweep deletes all that is due, as an ensemble does.

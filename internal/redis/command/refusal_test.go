@@ -7,12 +7,14 @@ func TestARefusalIsTrueAtTheInstantThatItIsSaved(t *testing.T) {
 	// The second request deletes a key, and so prepares without a check.
 	for _, line := range []string{"CAS.DO r IFVER seat 0 SET seat ann", "CAS.DO r IFVER seat 0 DEL other"} {
 		for _, abandoned := range []bool{false, true} {
-			for steps := range 12 {
+			for run := range 24 {
+				// In every other run, the check overtakes the open.
+				steps, overtakes := run/2, run%2
 				l := newLeader(t)
 				l.say("SET seat bob")
 				s := l.begin(line, 1)
 				for i := 0; i < steps && len(s.steps) > 0; i++ {
-					step := s.takeStep(0)
+					step := s.takeStep(overtakes * (len(s.steps) - 1))
 					s.hear(step, l.serve(step))
 				}
 				if abandoned {
@@ -28,7 +30,7 @@ func TestARefusalIsTrueAtTheInstantThatItIsSaved(t *testing.T) {
 	}
 }
 
-func TestALoserMarksOnlyItsOwnKey(t *testing.T) {
+func TestALoserLocksOnlyItsOwnKey(t *testing.T) {
 	l := newLeader(t)
 	l.say("SET a sold")
 	s := l.begin("CAS.DO r IFVER b 0 IFVER a 0 SET a x SET b x", 1)

@@ -85,7 +85,16 @@ func (l *leader) deliver(m participant.Message) []participant.Message {
 	return nil
 }
 
-// settle does what the cluster does about abandoned requests.
+// elect starts another leadership.
+func (l *leader) elect() { l.Epoch, l.Tickets = l.Epoch+1, new(kv.Tickets) }
+
+func (l *leader) lapseTickets() {
+	for now := range mono.Time(2) {
+		l.Tickets.Review(1+now*mono.Time(time.Second), time.Second, l.Committed)
+	}
+}
+
+// settle does what the cluster does about abandoned marks and commits.
 func (l *leader) settle() {
 	for messages := l.overdue(); len(messages) > 0; {
 		messages = append(messages[1:], l.deliver(messages[0])...)
@@ -201,10 +210,16 @@ func TestAKeyTakesNoNewChecksWhileAWriteWaits(t *testing.T) {
 
 func TestAnAttemptThatWasGivenUpNeverCommits(t *testing.T) {
 	for name, meanwhile := range map[string]func(*leader){
-		"while its abort is stored":     func(l *leader) { l.settle() },
-		"once its abort is forgotten":   func(l *leader) { l.settle(); l.wait(time.Hour); l.sweep(); l.wait(-time.Hour) },
-		"after its ticket had lapsed":   func(l *leader) { l.wait(time.Hour); l.settle(); l.wait(-time.Hour) },
-		"under a leader with less time": func(l *leader) { l.Epoch++; l.wait(-19 * time.Second); l.settle(); l.wait(25 * time.Second) },
+		"after its part has asked": func(l *leader) { l.settle() },
+		"under another leader":     func(l *leader) { l.elect(); l.settle() },
+		"after its ticket has lapsed": func(l *leader) {
+			l.lapseTickets()
+			l.settle()
+		},
+		"although a late copy of its open has come": func(l *leader) {
+			l.settle()
+			l.serve(l.begin("CAS.DO r IFVER a 0 SET a ann SET b ann", 1).steps[0])
+		},
 	} {
 		l := newLeader(t)
 		s := l.upTo(basket.DecideCommand, l.begin("CAS.DO r IFVER a 0 SET a ann SET b ann", 1))
@@ -222,7 +237,7 @@ func TestACommitThatWentUnseenAndWasForgottenIsNotRepeated(t *testing.T) {
 	step := s.takeStep(0)
 	l.serve(step)
 	s.hear(step, basket.Reply{Fate: basket.Unknown})
-	l.Epoch++
+	l.elect()
 	l.settle()
 	l.say("SET a 2")
 	if _, fate, _ := l.upTo("", s).Outcome(); fate != basket.Unknown {
@@ -362,7 +377,9 @@ func TestRequestsAcrossSlotsTakeEffectWholeAtTheirDecisions(t *testing.T) {
 			case event == 0:
 				m.live[0].steps = nil
 			case event == 1:
-				m.Epoch++
+				m.elect()
+			case event == 199:
+				m.lapseTickets()
 			case event == 2:
 				m.compareAll(m.restored())
 			case event < 6:
@@ -485,7 +502,7 @@ func TestARequestThatIsTooLargeToFinishIsNotToldToComeAgain(t *testing.T) {
 	}
 }
 
-// A client of release 0.3 gives its commands no number.
+// A command has no number until it has been told to come again.
 func TestAWriteWithoutANumberGoesBeforeAReadThatCameLater(t *testing.T) {
 	l := newLeader(t)
 	l.Queue = new(kv.Queue)
@@ -520,34 +537,6 @@ func TestChecksLeaveTheStampOfAnAbsentKeyAloneWhileAReadWaits(t *testing.T) {
 	during := look()
 	if l.upTo("", seller); during != before || look() != before {
 		t.Errorf("the stamps are %x, %x and %x", before, during, look())
-	}
-}
-
-// None of these will say that it leaves, so a place for each would keep the key idle once it had gone.
-func TestAKeyIsKeptOnlyForTheOldestCoordinatorOfTheLastRelease(t *testing.T) {
-	l := newLeader(t)
-	l.Queue = new(kv.Queue)
-	prepare := func(age byte) (vote basket.Vote, p basket.Part) {
-		p = basket.Part{Attempt: basket.Attempt{ID: [16]byte{15: age}}, PartID: basket.PartID{Number: 1}, Age: time.Duration(age) * time.Second, Turn: time.Millisecond}
-		basket.WithClauses(fields("SET a 2"), func(clauses []basket.Clause) {
-			l.commit(func(tx *kv.Txn) { vote = participant.Prepare(tx, p, clauses) })
-		})
-		return vote, p
-	}
-	holder := l.upTo(basket.DecideCommand, l.begin("MSET a 1", 99))
-	for _, age := range []byte{2, 3, 1} {
-		if vote, _ := prepare(age); !vote.Busy || vote.Next != (age > 1) {
-			t.Fatalf("the request of age %d gets %+v", age, vote)
-		}
-	}
-	l.upTo("", holder)
-	if vote, _ := prepare(2); !vote.Busy {
-		t.Fatal("a younger request passes the oldest")
-	}
-	vote, oldest := prepare(3)
-	l.commit(func(tx *kv.Txn) { participant.Settle(tx, oldest, true) })
-	if newcomer, _ := prepare(0); vote.Busy || newcomer.Busy {
-		t.Errorf("the oldest gets %+v, and then a newcomer %+v", vote, newcomer)
 	}
 }
 

@@ -41,13 +41,13 @@ func TestAPreparePaysForValuesBeforeItMarksThem(t *testing.T) {
 	}
 	var tx kv.Txn
 	tx.Begin(l.Basis)
-	participant.Prepare(&tx, basket.Part{PartID: basket.PartID{Number: 1}}, clauses)
+	participant.Prepare(&tx, basket.Ballot{}, clauses)
 	if refusal := tx.TakeRefusal(); refusal != kv.ErrOverspent || len(tx.Changes()) > 0 {
 		t.Errorf("got the refusal %v, and %d changes", refusal, len(tx.Changes()))
 	}
 	tx.Begin(l.Basis)
 	// The value is set once in the rehearsal, and the mark holds it twice.
-	if vote := participant.Prepare(&tx, basket.Part{PartID: basket.PartID{Number: 1}}, clauses[:1]); !vote.Applied() || tx.TakeRefusal() != nil || tx.Work() > 3<<20 {
+	if vote := participant.Prepare(&tx, basket.Ballot{}, clauses[:1]); !vote.Applied() || tx.TakeRefusal() != nil || tx.Work() > 3<<20 {
 		t.Errorf("one key got %+v, for %d bytes of work", vote, tx.Work())
 	}
 }

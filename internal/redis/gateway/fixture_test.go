@@ -40,6 +40,7 @@ type testNode struct {
 	mu       sync.Mutex
 	tables   [testEnsembles]table.Table
 	erasures table.Erasures
+	tickets  [testEnsembles]kv.Tickets
 	seq      table.Seq
 	requests int
 	// fate, unless nil, decides the outcome of each request. It is given how many came before.
@@ -130,12 +131,14 @@ func (n *testNode) Submit(requests []*kv.Request) {
 
 // apply reports false if the request has met a mark.
 func (n *testNode) apply(req *kv.Request) bool {
-	keys := &n.tables[slot.Ensemble(req.Slot, testEnsembles)]
+	id := slot.Ensemble(req.Slot, testEnsembles)
+	keys := &n.tables[id]
 	var tx kv.Txn
-	tx.Begin(kv.Basis{Keys: keys, Erasures: &n.erasures, Next: n.seq + 1, Now: table.Times{Wall: 1_800_000_000_000_000}})
+	tx.Begin(kv.Basis{Keys: keys, Erasures: &n.erasures, Tickets: &n.tickets[id], Committed: n.seq, Next: n.seq + 1, Now: table.Times{Wall: 1_800_000_000_000_000}})
 	if req.Op.Run(&tx); tx.Blocked() {
 		return false
 	}
+	n.tickets[id].Note(&tx)
 	for _, change := range tx.Changes() {
 		n.seq = tx.Version()
 		keys.Apply(change)

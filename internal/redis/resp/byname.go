@@ -6,7 +6,7 @@ import "github.com/brightgate/tutti/internal/redis/wire"
 // It is never over a quarter full, so most searches end at their first place.
 var byName [1 << placeBits]*handler
 
-const placeBits = 9
+const placeBits = 10
 
 // homeOf returns where the search for a name, which is not empty, begins. It is the same in any case.
 func homeOf[S string | []byte](name S) uint32 {

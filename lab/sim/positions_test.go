@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
@@ -51,14 +53,14 @@ type rowWrite struct {
 
 const never = math.MaxInt
 
-func (s *story) beginRowWrite(turn int, placing placing) *rowWrite {
+func (s *story) beginRowWrite(turn int, positioning positioning) *rowWrite {
 	w := &rowWrite{name: fmt.Sprint(turn), began: turn, first: turn, last: turn, ended: turn}
 	if s.chance(0.4) {
 		fmt.Sscanf(s.exchange("CAS.SET {b}"+w.name+" 0 x").reply, ":%d", &w.version)
 		return w
 	}
 	w.first, w.last, w.ended = never, never, never
-	c, goOn := s.coordinateWith(placing, fmt.Sprintf("MSET {a}%s x {b}%[1]s x", w.name), 0)
+	c, goOn := s.coordinateWith(positioning, fmt.Sprintf("MSET {a}%s x {b}%[1]s x", w.name), 0)
 	steps := 0
 	w.step = func(turn int) {
 		goOn(1)
@@ -78,15 +80,15 @@ func (s *story) beginRowWrite(turn int, placing placing) *rowWrite {
 }
 
 // interleaveRowWrites takes steps of overlapping writes in a random order, and checks every copy that a watcher has. New ones keep coming.
-func (s *story) interleaveRowWrites(placings ...placing) {
+func (s *story) interleaveRowWrites(positionings ...positioning) {
 	const turns, atOnce = 200, 4
-	bounded := !slices.Contains(placings, leftOut)
+	bounded := !slices.Contains(positionings, leftOut)
 	watchers, cameAt := []*rowWatcher{s.watchRow()}, []int{0}
 	watchers[0].history()
 	var all, open []*rowWrite
 	for turn := 1; turn < turns || len(open) > 0; turn++ {
 		if turn < turns && len(open) < atOnce {
-			all = append(all, s.beginRowWrite(turn, pick(s.rand, placings...)))
+			all = append(all, s.beginRowWrite(turn, pick(s.rand, positionings...)))
 			open = append(open, all[len(all)-1])
 		} else {
 			pick(s.rand, open...).step(turn)
@@ -123,7 +125,7 @@ func TestAWatchedWriteWaitsOnlyForTheMarksThatCameBeforeIt(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, _ []*node) { s.interleaveRowWrites(counted) })
 }
 
-func TestAWatcherHasOnlyTrueCopiesAlthoughSomeRequestsAreNotPlaced(t *testing.T) {
+func TestAWatcherHasOnlyTrueCopiesAlthoughSomeRequestsHaveNoPosition(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, _ []*node) { s.interleaveRowWrites(counted, counted, leftOut) })
 }
@@ -157,9 +159,9 @@ func TestAWatcherGetsARequestTogetherWithItsSavedReply(t *testing.T) {
 	})
 }
 
-func TestAWatcherSeesAHoldEndWholeBeforeOrAfterARequestIsPlaced(t *testing.T) {
+func TestAWatcherSeesAHoldEndWholeBeforeOrAfterARequestsPosition(t *testing.T) {
 	t.Parallel()
-	for _, steps := range []int{stepsToPrepare, stepsToPrepare + 2} {
+	for _, steps := range []int{stepsToPrepare, stepsToPrepare + 1} {
 		onStage(t, 3, 3, func(s *story, _ []*node) {
 			s.exchange("CAS.SET {b}1 0 ann {b}2 0 ann PX 100")
 			w := s.watchRow()
@@ -173,20 +175,32 @@ func TestAWatcherSeesAHoldEndWholeBeforeOrAfterARequestIsPlaced(t *testing.T) {
 	}
 }
 
-func TestARequestWhosePlacingGoesUnheardIsAnsweredWithTheRightVersion(t *testing.T) {
+func TestAWatchedRequestIsAnsweredWithTheVersionsThatItsKeysGet(t *testing.T) {
 	t.Parallel()
-	onStage(t, 3, 3, func(s *story, _ []*node) {
-		w := s.watchRow()
-		w.history()
-		c, _ := s.coordinateWith(unheardOnce, "MSET a x {b}1 x", 9*stepsInAll)
-		result, fate, _ := c.Outcome()
-		stored, _ := s.leader(0).peer(0).Keys.Get([]byte("{b}1"))
-		s.require(fate == basket.Answered && result.Versions[1] == uint64(stored.Version), "the reply is %v, and the key has version %d", result, stored.Version)
-		s.require(w.history() == "[][1]", "the watcher has had %s", w.history())
-	})
+	for _, line := range []string{"MSET a x {b}1 x", "CAS.DO c SET a x SET {b}1 x"} {
+		for _, coordinatorDies := range []bool{false, true} {
+			onStage(t, 3, 3, func(s *story, _ []*node) {
+				w := s.watchRow()
+				w.history()
+				c := s.newCoordinator(line)
+				for steps := c.Start(); len(steps) > 0 && !(coordinatorDies && steps[0].Tidies); {
+					s.exchange("INCR other{b}")
+					steps = append(steps[1:], c.Handle(steps[0], s.answer(steps[0]), 0)...)
+				}
+				s.await("the marks are gone", s.unmarked)
+				result, fate, _ := c.Outcome()
+				stored, _ := s.leader(0).peer(0).Keys.Get([]byte("{b}1"))
+				s.require(fate == basket.Answered && result.Versions[1] == uint64(stored.Version), "the reply is %v, and the key has version %d", result, stored.Version)
+				w.check = func(f frame.Frame) {
+					s.require(f.Number == uint64(stored.Version), "message %d has a key of version %d", f.Number, stored.Version)
+				}
+				s.require(w.history() == "[][1]", "the watcher has had %s", w.history())
+			})
+		}
+	}
 }
 
-func TestNobodyFindsTheKeyOfARequestAbsentAfterItsPlace(t *testing.T) {
+func TestNobodyFindsTheKeyOfARequestAbsentAfterItsPosition(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, _ []*node) {
 		s.exchange("SET {b}1 ann")
@@ -217,5 +231,16 @@ func TestAWatchThatIsStuckForLongWaitsForASnapshotAndHoldsNoProgressBack(t *test
 		n.step(func() { n.core.Watch(w.Watch(0, "{b}")) })
 		finish(stepsInAll)
 		s.require(w.history() == "[][1]", "the watcher has had %s", w.history())
+	})
+}
+
+func TestAPositionIsACommittedWrite(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		held := s.hold(kind(ensemble.Write))
+		s.utter(kv.Pass{}, wordsOf("SET b x"))
+		r := codec.NewReader(s.answer(basket.Step{Args: wordsOf(basket.PositionCommand + " b")}).Body)
+		s.require(table.Seq(r.Uint()) == cast[0].peer(0).Committed().Seq, "the position is another than the last committed write")
+		s.mend(held)
 	})
 }

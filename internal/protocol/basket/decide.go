@@ -1,0 +1,153 @@
+package basket
+
+import (
+	"cmp"
+	"math/bits"
+
+	"github.com/brightgate/tutti/internal/base/slot"
+)
+
+// This file ends an attempt: it reads the positions, has the home decide, and has the parts applied.
+
+func (c *Coordinator) ensembleOf(s int) int { return slot.Ensemble(s, c.request.Ensembles) }
+
+// readPositions follows once every part has its marks, and the request's key its lock. Any instant from now to the decision
+// will do as the one at which the request happens, so each ensemble with a subscriber is asked which write it has reached.
+func (c *Coordinator) readPositions() {
+	for i := range c.parts {
+		c.parts[i].Position = 0
+	}
+	last := -1
+	for i := range c.parts {
+		switch ensemble := c.ensembleOf(c.parts[i].Slot); {
+		case !c.parts[i].vote.Watched || ensemble == last:
+		case ensemble == c.ensembleOf(c.decision.Home):
+			// The request and its saved reply are then one write.
+			last = ensemble
+			c.setPosition(ensemble, DecidingWrite)
+		default:
+			last = ensemble
+			c.awaited++
+			c.sendPart(Step{command: PositionCommand, part: i, Urgent: true})
+		}
+	}
+	if c.awaited == 0 {
+		c.decide(c.gather())
+	}
+}
+
+func (c *Coordinator) setPosition(ensemble int, position uint64) {
+	for i := range c.parts {
+		if c.ensembleOf(c.parts[i].Slot) == ensemble {
+			c.parts[i].Position = position
+		}
+	}
+}
+
+func (c *Coordinator) positioned(i int, fate Fate, position uint64) {
+	switch c.setPosition(c.ensembleOf(c.parts[i].Slot), position); {
+	case !c.endsRound(fate == Answered):
+	case c.stopped:
+		c.giveUp()
+	default:
+		c.decide(c.gather())
+	}
+}
+
+// shortestPeriodBits stands for 65 ms, and longestPeriodBits for longer than any request takes.
+const shortestPeriodBits, longestPeriodBits = 16, 40
+
+func (c *Coordinator) decide(result Result) {
+	if result.Applied() || result.Failed == len(c.request.Clauses) {
+		c.lastTake().Note(result.Applied())
+	}
+	d := &c.decision
+	c.result, d.Result, d.Parts = result, result, nil
+	d.Result.Found, d.Closes, d.Within = nil, false, 0
+	for i := 0; i < len(c.parts) && result.Applied(); i++ {
+		d.Parts, d.Closes = append(d.Parts, c.parts[i].CommittedPart), d.Closes || c.parts[i].vote.Closes
+		if lasts := c.parts[i].vote.Lasts; lasts > 0 {
+			// The ticket came before the vote. The margin is for the two clocks' rates.
+			lasts -= lasts / 100
+			d.Within = min(cmp.Or(d.Within, lasts), lasts)
+		}
+	}
+	// Few refusals are turned down if the period is several times as long as they take.
+	d.PeriodBits = max(d.PeriodBits, shortestPeriodBits, bits.Len64(uint64(4*(c.now-c.openedAt).Microseconds())))
+	switch {
+	case d.Keep == 0 && !result.Applied():
+		c.end(Answered, result)
+	case c.now >= c.timeout:
+		c.giveUp()
+	default:
+		c.sendDecision(Step{})
+	}
+}
+
+func (c *Coordinator) sendDecision(s Step) {
+	s.command, s.Writes, s.Decides, s.Urgent = DecideCommand, true, true, true
+	c.sendHome(s, c.decision.Append(make([]byte, 0, 2*usualMessage)))
+}
+
+func (c *Coordinator) decided(fate Fate, ruling Ruling) {
+	c.doubted, c.mayHaveTicket = c.doubted || fate == Unknown, fate != Answered
+	// A commit that went unseen may have been applied and forgotten since. Then only its saved reply tells.
+	mayBeForgotten := c.doubted && c.now >= c.decision.Keep/2
+	switch pause := Pause(c.now, c.decision.Request()); {
+	case fate == Unknown && c.now+pause < c.timeout:
+		c.sendDecision(Step{After: pause})
+	case fate != Answered && c.doubted, fate == Answered && ruling.Standing == Lost:
+		c.end(Unknown, Result{})
+	case fate != Answered:
+		c.giveUp()
+	case ruling.Standing == Accepted:
+		c.decision.Resolve(ruling.DecidedAt)
+		c.result.Versions = c.decision.Result.Versions
+		c.end(Answered, c.result)
+		c.applyAll()
+	case mayBeForgotten:
+		c.releaseAll()
+		c.end(Unknown, Result{})
+	case ruling.supersedes():
+		c.releaseAll()
+		c.endAs(ruling)
+	case c.result.Applied():
+		c.releaseAll()
+		c.doubted = false
+		c.open()
+	default:
+		c.doubted, c.refusing = false, true
+		c.decision.PeriodBits = min(c.decision.PeriodBits+1, longestPeriodBits)
+		c.newAttempt(0, partWith(c.result))
+	}
+}
+
+// applyAll sends one step to each ensemble.
+func (c *Coordinator) applyAll() {
+	for from, to := 0, 0; from < len(c.decision.Parts); from = to {
+		for to < len(c.parts) && c.ensembleOf(c.parts[to].Slot) == c.ensembleOf(c.parts[from].Slot) {
+			to++
+		}
+		c.apply(from, to)
+	}
+}
+
+// apply is for some parts in one ensemble.
+func (c *Coordinator) apply(from, to int) {
+	step := Step{command: ApplyCommand, part: from, neighbours: to - from - 1, Writes: true, Tidies: true, Bytes: c.parts[from].bytes}
+	s := Settlement{Part: c.nameOf(from), Position: c.decision.Parts[from].Position}
+	for _, p := range c.parts[from+1 : to] {
+		s.With, step.Bytes = append(s.With, p.Number), step.Bytes+p.bytes
+	}
+	c.awaited++
+	c.sendPart(step, s.Append(make([]byte, 0, usualMessage)))
+}
+
+func (c *Coordinator) applied(s Step, fate Fate, left int) {
+	if end := s.part + 1 + s.neighbours; fate == Answered && left > 0 {
+		c.apply(end-left, end)
+	}
+	if c.endsRound(fate == Answered) && !c.stopped {
+		c.tellHome(Step{command: ForgetCommand, Writes: true})
+	}
+}

@@ -1,9 +1,6 @@
 package table
 
-import (
-	"bytes"
-	"slices"
-)
+import "bytes"
 
 // A mark's entry has no timer, and shows its key as it was. This file is how everything that works on many keys at once
 // learns what the marks hide: pools ask the mark, and expiry, the feed and the budgets ask the table.
@@ -26,8 +23,8 @@ type undecided struct {
 	durations int32
 	// reserved is the room for the confirms of marked keys.
 	reserved int
-	// dates has, in order, when each mark is due by the time of day. Copies of a table share it, so it is never changed in place.
-	dates []markedDate
+	// dates has when each mark is due by the time of day.
+	dates *dateTree
 }
 
 // count adds an entry, or takes it off.
@@ -44,13 +41,8 @@ func (u *undecided) count(sign int, e Entry) {
 	if due.Elapsed != NoExpiry.Elapsed {
 		u.durations += int32(sign)
 	}
-	marked := markedDate{due.Wall, m.DecidedBy}
-	switch at, _ := slices.BinarySearchFunc(u.dates, marked, markedDate.compare); {
-	case due.Wall == NoExpiry.Wall:
-	case sign > 0:
-		u.dates = slices.Concat(u.dates[:at], []markedDate{marked}, u.dates[at:])
-	default:
-		u.dates = slices.Concat(u.dates[:at], u.dates[at+1:])
+	if due.Wall != NoExpiry.Wall {
+		u.dates = u.dates.add(markedDate{due.Wall, m.DecidedBy}, sign)
 	}
 }
 

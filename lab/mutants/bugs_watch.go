@@ -2,6 +2,8 @@ package main
 
 // Watches and waits.
 var watchBugs = []mutant{
+	{"watch-passes-a-timeout", "progress passes a write that has timed out, and then commits",
+		[]edit{{"protocol/ensemble", "feed.UncommittedSince(now)", "now"}}},
 	{"watch-claim-before-pool", "a subscriber gets a basket's claim without its pool's new version",
 		[]edit{{"protocol/watch", "place.newsOf(pool).shown = &shown", ""}}},
 	{"watch-uncommitted", "subscribers are sent writes that are not committed yet",

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
@@ -23,6 +24,8 @@ type rowWatcher struct {
 	copies []string
 	woken  bool
 	kinds  []frame.Kind
+	// progress is how long after its token the last mark has said that it was current.
+	progress time.Duration
 	// answered sums up what Drain has returned. Check, unless nil, follows each message.
 	answered int
 	check    func(frame.Frame)
@@ -43,7 +46,9 @@ func (w *rowWatcher) history() string {
 	answered, _ := w.Drain(new([]byte), func(chunk []byte) error {
 		for r := codec.NewReader(chunk); r.More(); {
 			f := frame.Read(&r)
-			w.kinds = append(w.kinds, f.Kind)
+			if w.kinds = append(w.kinds, f.Kind); f.Kind == frame.Mark {
+				w.progress = f.SinceToken()
+			}
 			for e := range f.All() {
 				name := strings.TrimPrefix(string(e.Key), "{b}")
 				if w.keys[name] = true; e.Version == 0 {
@@ -148,5 +153,23 @@ func TestAJumpOfTheClocksEndsNoHalfOfAHoldThatARequestHasFoundHeld(t *testing.T)
 		s.require(s.exchange("EXISTS {b}1 {b}2").reply == ":0\r\n", "the hold does not end afterwards")
 		setClocks(0, s.nodes...)
 		s.pass(2 * censusTime)
+	})
+}
+
+func TestProgressDoesNotPassAWriteWhoseOutcomeIsUnknown(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		n, w := cast[0], s.watchRow()
+		w.history()
+		w.SetToken(1, n.clock.Now())
+		s.pass(ms)
+		held := s.hold(kind(ensemble.Write))
+		s.utter(kv.Pass{}, wordsOf("SET {b}1 ann"))
+		s.pass(20 * ms) // Its client has a timeout of 10 ms.
+		n.hub.Mark(n.clock.Now(), n.core.Current)
+		w.history()
+		s.require(w.progress > 0 && w.progress < 10*ms, "progress is %v after the token, and the write was sent after 1ms", w.progress)
+		s.mend(held)
+		s.await("the write applies", func() bool { return w.history() == "[][1]" })
 	})
 }

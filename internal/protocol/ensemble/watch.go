@@ -75,11 +75,11 @@ func (l *leadership) shownTimes(at Instant) table.Times {
 	return l.peer.times(at)
 }
 
-// Current returns a time such that feed has posted every write that was acknowledged before it. That is zero unless
-// its leader has a lease. The same rule for times holds as for Read.
+// Current returns a time such that feed has posted every write that ended before it, and has applied or ever will. That is
+// zero unless its leader has a lease. The same rule for times holds as for Read.
 func (p *Peer) Current(now mono.Time, feed *watch.Feed) mono.Time {
 	if p.serving(now) && p.lead.feed == feed {
-		return now
+		return feed.UncommittedSince(now)
 	}
 	return 0
 }

@@ -224,6 +224,15 @@ func (f *Feed) Applied(keys *table.Table, before, after *table.Horizon, now mono
 	r.madeAt, f.making = now, nil
 }
 
+// UncommittedSince returns when the first write was made that is not committed yet, or else now. Its client may have been told
+// that its outcome is unknown, so no subscriber may be told that it is current after that.
+func (f *Feed) UncommittedSince(now mono.Time) mono.Time {
+	if at := slices.IndexFunc(f.uncommitted, func(r record) bool { return r.kind == written }); at >= 0 {
+		return min(now, f.uncommitted[at].madeAt)
+	}
+	return now
+}
+
 // Commit posts all that is committed. It reports false if the hub is too far behind to take it.
 // The leader must then Close the feed.
 func (f *Feed) Commit(committed table.Seq) bool {

@@ -21,7 +21,7 @@ func joinCrowd(t testing.TB, crowd, ensembles int) (worstLag time.Duration) {
 	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: ensembles})
 	gateway, err := c.AddGateway(ctx)
 	devtest.Must(t, err)
-	tutti, err := client.Dial(ctx, client.Options{Addrs: c.Addrs()})
+	tutti, err := client.Dial(ctx, client.Options{Addrs: c.Address()})
 	devtest.Must(t, err)
 	defer tutti.Close()
 

@@ -185,10 +185,7 @@ func TestRefusalsWithoutAMajority(t *testing.T) {
 	devtest.Must(t, devcluster.Until(devtest.Context(t), 50*time.Millisecond, func() error {
 		for _, c := range []workload.Command{workload.Read(watchedSeat), workload.Put(watchedSeat, s.load.Unique("never"))} {
 			op := conn.Do(c)
-			if strings.HasPrefix(op.Error, "MOVED") {
-				op = conn.Do(c) // Every other refusal sends a stock client to another peer.
-			}
-			if !strings.HasPrefix(strings.TrimPrefix(op.Error, "CLUSTERDOWN_"), "NOTAPPLIED too few of the slot's peers") {
+			if !strings.HasPrefix(op.Error, "CLUSTERDOWN too few of the slot's peers") {
 				return fmt.Errorf("want a refusal for want of a majority: %v", op)
 			}
 		}

@@ -281,7 +281,7 @@ func TestAClientLeavesANodeThatIsNotTheOneThatItDialled(t *testing.T) {
 	brief, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	// The right node may answer, through a tunnel.
-	if reply, err := c.DoAt(brief, addrs[0], "CLUSTER", "NODES"); err == nil && !regexp.MustCompile(addrs[0]+`@\d+ myself`).MatchString(reply.(string)) {
+	if reply, err := c.DoAt(brief, addrs[0], "INFO", "server"); err == nil && !strings.Contains(reply.(string), fmt.Sprintf("process_id:%d\r", cluster.Nodes()[0].PID())) {
 		t.Errorf("another node has answered for %s:\n%s", addrs[0], reply)
 	}
 	right.Store(true)

@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -59,15 +58,15 @@ func (s secured) revokeUnheard(user, password string) {
 	devtest.Must(s.t, s.WaitHealthy(s.ctx))
 	cl, err := s.dial(user, password)
 	devtest.Must(s.t, err)
+	cl.Close()
 	stale.Freeze()
 	// Until then, the revocation would be pushed into its sockets.
 	devtest.Must(s.t, devcluster.Until(s.ctx, 20*time.Millisecond, func() error {
-		if nodes, _ := cl.DoAt(s.ctx, others[0].Addr, "CLUSTER", "NODES"); !strings.Contains(fmt.Sprint(nodes), "fail") {
+		if _, metrics, _ := others[0].Get(s.ctx, "/metrics"); !strings.Contains(string(metrics), "\ntutti_cluster_nodes_down 1\n") {
 			return errors.New("it is not recorded as down")
 		}
 		return nil
 	}))
-	cl.Close()
 	_, err = s.Admin(s.ctx, "user", "revoke", user)
 	wantError(s.t, err, "back in touch: "+stale.Name)
 	for _, n := range others {

@@ -27,7 +27,7 @@ def _outcome(send, *args):
     try:
         return send(*args), None
     except redis.ResponseError as error:
-        if str(error).startswith(("TIMEOUT", "NOTAPPLIED", "CLUSTERDOWN_NOTAPPLIED")):
+        if str(error).startswith(("TIMEOUT", "NOTAPPLIED")):
             raise
         return None, error
 

@@ -210,9 +210,8 @@ func (o *Op) record(g *Group, from int64, patience time.Duration) {
 
 type respErr string
 
-// code gives NOTAPPLIED for both forms of that word.
 func (e respErr) code() string {
-	code, _, _ := strings.Cut(strings.TrimPrefix(string(e), "CLUSTERDOWN_"), " ")
+	code, _, _ := strings.Cut(string(e), " ")
 	return code
 }
 func codeOf(x any) string { e, _ := x.(respErr); return e.code() }

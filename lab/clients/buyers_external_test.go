@@ -3,9 +3,14 @@
 package clients
 
 import (
+	"errors"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/lab/devtest"
 )
 
 func scriptBuyer(name string, interpreter string, args ...string) buyerLibrary {
@@ -29,21 +34,38 @@ func init() {
 		scriptBuyer("redis-rb", "ruby", "testdata/buyer.rb"))
 }
 
-func TestPhpredisThrowsOnAnOutage(t *testing.T) {
+// The library's own timeout is a minute, and would end in other words.
+func TestPhpredisHearsWhyItsTransactionFailed(t *testing.T) {
 	t.Parallel()
 	shareOneSlot(t)
-	for _, kind := range kinds {
-		t.Run(kind, func(t *testing.T) {
+	for word, outcome := range map[string]kv.Outcome{"NOTAPPLIED": kv.NoQuorum, "TIMEOUT": kv.Unknown, "OOM": kv.Full, "EXECABORT": kv.TooLarge} {
+		t.Run(word, func(t *testing.T) {
 			t.Parallel()
-			s := newStall(t, phpredis, kind)
+			s := newStall(t, phpredis, "plain")
 			seat := s.open()
-			s.atLeader("SET", seat, "ann")
-			for _, n := range s.nodes {
-				n.with(func() { n.fate = func(int) kv.Outcome { return kv.NoQuorum } })
+			s.fail(outcome)
+			if reply, err := s.step("exec", "ann", seat); err == nil || !strings.HasPrefix(err.Error(), word) {
+				t.Errorf("exec gave %v, %v", reply, err)
 			}
-			if owner, err := s.step("browse", "-", seat); err == nil {
-				t.Errorf("a sold seat reads as %v", owner)
-			}
+			s.handOver()
+			s.must("exec", "ann", seat)
 		})
+	}
+}
+
+func TestAGatewayLogsWhyItRefusesAClusterClient(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
+	for remedy, library := range map[string]buyerLibrary{"new Redis(address)": ioredis, "use its class Redis": phpredis} {
+		gateway := devtest.Gateway(t, cluster)
+		if _, err := library.start(t, gateway.Addr, "cluster")(devtest.Context(t), "open", "-"); err == nil {
+			t.Errorf("%s has connected", library.name)
+		}
+		devtest.Must(t, devcluster.Until(devtest.Context(t), 50*time.Millisecond, func() error {
+			if log := gateway.LogTail(10); !strings.Contains(log, remedy) {
+				return errors.New(log)
+			}
+			return nil
+		}))
 	}
 }

@@ -19,6 +19,7 @@ import (
 //	count - KEY     adds 4242 to the key
 //	fill - KEY      sets the key to 0, 1 and so on up to 99, each padded to 1,000 digits, in one pipeline
 //	series - KEY    appends "0," to "39," to the key without waiting for each, and replies with a 1 for each that was acknowledged, or else a 0
+//	send - WORDS    sends any command, given with commas between its words
 //	size - -        counts all keys
 //	watch FAN KEY   begins the fan's transaction with WATCH
 //	buy FAN KEY     sets the key to the fan's name, and replies whether that applied
@@ -28,6 +29,11 @@ type buyerLibrary struct {
 	// start returns the way to take steps with a client of a kind, which is "plain" or "cluster". A cluster client may
 	// be given several addresses, with commas between.
 	start func(t testing.TB, addr, kind string) sender
+}
+
+// refusedMap reports whether gateways refuse this client as it connects.
+func (l buyerLibrary) refusedMap(kind string) bool {
+	return kind == "cluster" && (strings.HasPrefix(l.name, "ioredis") || l.name == "phpredis")
 }
 
 var kinds = []string{"plain", "cluster"}
@@ -86,6 +92,8 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 			}
 			replies, _ := p.Exec(ctx)
 			return acknowledged(replies, redis.Cmder.Err), nil
+		case "send":
+			return goRedisSender(c)(ctx, strings.Split(key, ",")...)
 		case "size":
 			return c.DBSize(ctx).Result()
 		case "buy":
@@ -146,6 +154,8 @@ func startRueidisBuyer(t testing.TB, addr, kind string) sender {
 				all = append(all, c.B().Append().Key(key).Value(fmt.Sprint(i, ",")).Build())
 			}
 			return acknowledged(c.DoMulti(ctx, all...), rueidis.RedisResult.Error), nil
+		case "send":
+			return rueidisSender(c)(ctx, strings.Split(key, ",")...)
 		case "size":
 			return c.Do(ctx, c.B().Dbsize().Build()).ToInt64()
 		case "buy":

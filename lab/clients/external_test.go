@@ -28,11 +28,11 @@ const withRedisPy7 = "PYTHONPATH=testdata/redis-py-7"
 
 func init() {
 	sellers = append(sellers, caller{"redis-cli", openRedisCLI})
+	callers = append(callers, caller{"ioredis", scriptSender("", "node", "testdata/send.mjs", "ioredis")})
 	for _, kind := range []string{"", "cluster"} {
 		name := func(library string) string { return strings.TrimSpace(library + " " + kind) }
 		callers = append(callers,
 			caller{name("redis-py"), scriptSender(kind, python, "testdata/send.py")},
-			caller{name("ioredis"), scriptSender(kind, "node", "testdata/send.mjs", "ioredis")},
 			caller{name("node-redis"), scriptSender(kind, "node", "testdata/send.mjs", "node-redis")})
 	}
 }

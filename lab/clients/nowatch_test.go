@@ -26,9 +26,13 @@ func TestEveryLibrarysWatchIsRefusedAndItsTransactionDoesNotRun(t *testing.T) {
 	t.Parallel()
 	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4, Lease: 2 * time.Second}))
 	eachBuyer(t, func(t *testing.T, library buyerLibrary, kind string) {
+		if library.refusedMap(kind) {
+			return
+		}
 		ctx, send := devtest.Context(t), library.start(t, gateway, kind)
 		seat, fans := strings.ReplaceAll(t.Name(), " ", "-"), []string{"ann", "bob"}
-		_, err := send(ctx, "open", "-")
+		// With this name, release 0.4.0 allowed a watch.
+		_, err := send(ctx, "open", "name", "keeps-watch")
 		devtest.Must(t, err)
 		hasTransactions := library.name != "redis-py 4" || kind == "plain"
 		for _, fan := range fans {
@@ -36,8 +40,10 @@ func TestEveryLibrarysWatchIsRefusedAndItsTransactionDoesNotRun(t *testing.T) {
 				t.Errorf("WATCH must be refused with a remedy, and got %v", err)
 			}
 		}
-		if bought, _ := send(ctx, "buy", "ann", seat); bought == true {
-			t.Error("Ann was told that her transaction had run")
+		for _, fan := range fans {
+			if bought, _ := send(ctx, "buy", fan, seat); bought == true {
+				t.Errorf("%s was told that the transaction had run", fan)
+			}
 		}
 		if owner := dialRaw(t, gateway).do(t, "GET", seat)[0]; owner != "$-1" {
 			t.Errorf("the seat belongs to %s", owner)

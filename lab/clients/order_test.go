@@ -15,7 +15,7 @@ func TestAPipelineKeepsItsOrderWhileLeadersChange(t *testing.T) {
 	shareOneSlot(t)
 	for _, library := range buyerLibraries {
 		for _, kind := range kinds {
-			if library.name != "phpredis" || kind == "plain" { // Its cluster client has no pipelines.
+			if !library.refusedMap(kind) {
 				t.Run(library.name+" "+kind, func(t *testing.T) { testOrder(t, newStall(t, library, kind)) })
 			}
 		}

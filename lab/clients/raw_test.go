@@ -44,17 +44,13 @@ func (c rawConn) reply(t *testing.T) (elements []string) {
 		line, err := c.replies.ReadString('\n')
 		devtest.Must(t, err)
 		line = strings.TrimSuffix(line, "\r\n")
-		switch n, _ := strconv.Atoi(line[1:]); {
-		case line[0] == '$' && n >= 0:
+		if n, _ := strconv.Atoi(line[1:]); (line[0] == '$' || line[0] == '=') && n >= 0 {
 			body := make([]byte, n+2)
 			_, err = io.ReadFull(c.replies, body)
 			devtest.Must(t, err)
-			line = "$" + strconv.Quote(string(body[:n]))
-		case line[0] == '*' || line[0] == '~':
-			missing += max(n, 0)
-		case line[0] == '%':
-			missing += 2 * n
+			line = line[:1] + strconv.Quote(string(body[:n]))
 		}
+		missing += parts(line)
 		elements = append(elements, line)
 	}
 	return elements
@@ -64,4 +60,10 @@ func (c rawConn) do(t *testing.T, words ...string) []string {
 	t.Helper()
 	c.Write(encode(words...))
 	return c.reply(t)
+}
+
+// parts returns how many replies make up the one that begins with a line.
+func parts(line string) int {
+	n, _ := strconv.Atoi(line[1:])
+	return max(n, 0) * map[byte]int{'*': 1, '~': 1, '>': 1, '%': 2}[line[0]]
 }

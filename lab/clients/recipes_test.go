@@ -35,6 +35,9 @@ func TestLocksAndLimiters(t *testing.T) {
 		var running sync.WaitGroup
 		for _, program := range programs {
 			for _, library := range program.libraries {
+				if program.argv[0] == "node" && way.client == "cluster" {
+					continue // These use ioredis, whose cluster client gateways refuse.
+				}
 				running.Go(func() {
 					t.Run(library+"/"+way.name, func(t *testing.T) {
 						run(t, slices.Concat(program.argv, []string{library, way.client, way.addr})...)

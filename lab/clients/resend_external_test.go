@@ -20,7 +20,9 @@ func init() {
 		}
 		add("redis-py", python, "testdata/pipeline.py")
 		add("redis-py 7", "env", withRedisPy7, python, "testdata/pipeline.py")
-		add("ioredis", "node", "testdata/pipeline.mjs", "ioredis")
+		if kind == "" { // Gateways refuse its cluster client.
+			add("ioredis", "node", "testdata/pipeline.mjs", "ioredis")
+		}
 		add("node-redis", "node", "testdata/pipeline.mjs", "node-redis")
 	}
 }

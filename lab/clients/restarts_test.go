@@ -23,8 +23,9 @@ type seriesClient struct {
 	send sender
 	// marks has what the client said of each series.
 	marks []string
-	// refusal is why it could not connect.
-	refusal error
+	// refusal is why it could not connect, and refusedMap says whether that is expected.
+	refusal    error
+	refusedMap bool
 }
 
 func (c *seriesClient) key(series int) string {
@@ -85,7 +86,7 @@ func throughRestarts(t testing.TB, restarts int, judge func(c *seriesClient, tal
 			seeds int
 		}{{"plain", 1}, {"cluster", 1}, {"cluster", 3}} {
 			c := &seriesClient{name: fmt.Sprint(library.name, " ", way.kind, " at ", way.seeds), send: library.start(t, strings.Join(gateways[:way.seeds], ","), way.kind)}
-			clients = append(clients, c)
+			c.refusedMap, clients = library.refusedMap(way.kind), append(clients, c)
 			running.Go(func() { _, c.refusal = c.send(ctx, "open", "-") })
 		}
 	}
@@ -137,8 +138,16 @@ func throughRestarts(t testing.TB, restarts int, judge func(c *seriesClient, tal
 	}
 }
 
-// BenchmarkOrderThroughRestarts prints what became of each client's series, through six restarts for each iteration.
-// Run it with -benchtime 1x.
+func TestEveryClientKeepsItsOrderThroughRestartsOrIsRefusedAsItConnects(t *testing.T) {
+	t.Parallel()
+	throughRestarts(t, 12, func(c *seriesClient, tally seriesTally, miscount error) {
+		if c.refusedMap != (c.refusal != nil) || tally.disordered > 0 || miscount != nil || c.refusal == nil && tally.whole == 0 {
+			t.Errorf("%s connected with %v, and has %+v; %v", c.name, c.refusal, tally, miscount)
+		}
+	})
+}
+
+// BenchmarkOrderThroughRestarts prints what became of each client's series through 60 restarts. Run it with -benchtime 1x.
 func BenchmarkOrderThroughRestarts(b *testing.B) {
 	throughRestarts(b, 60, func(c *seriesClient, tally seriesTally, miscount error) {
 		fmt.Printf("%-26s %+v %v %.80v\n", c.name, tally, miscount, c.refusal)

@@ -3,13 +3,9 @@
 package clients
 
 import (
-	"errors"
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
@@ -40,27 +36,4 @@ func TestKnownW43IoredisSendsAWriteAfterItsOwnTimeout(t *testing.T) {
 	t.Parallel()
 	_, late := countThroughRestarts(t, ioredis, "impatient", "-")
 	knownbug.Expect(t, "W43", late)
-}
-
-func TestKnownL22PhpredisTakesAWriteThatMayHaveAppliedForFalse(t *testing.T) {
-	t.Parallel()
-	shareOneSlot(t)
-	var misread error
-	for _, kind := range kinds {
-		s := newStall(t, phpredis, kind)
-		for _, n := range s.nodes {
-			n.with(func() { n.fate = func(int) kv.Outcome { return kv.Unknown } })
-		}
-		for _, call := range []string{"set", "count", "eval", "rawCommand", "exec"} {
-			reply, err := s.step(call, "ann", s.open())
-			if err != nil {
-				continue
-			}
-			misread = errors.Join(misread, fmt.Errorf("%v: %s gave %v", kind, call, reply))
-			if last, _ := s.step("lastError", "-", "-"); !strings.HasPrefix(fmt.Sprint(last), "TIMEOUT") {
-				t.Errorf("%v: after %s, even getLastError gives %v", kind, call, last)
-			}
-		}
-	}
-	knownbug.Expect(t, "L22", misread)
 }

@@ -35,6 +35,13 @@ func newStall(t *testing.T, library buyerLibrary, kind string) *stall {
 	return s
 }
 
+// fail gives every request the same outcome.
+func (s *stall) fail(outcome kv.Outcome) {
+	for _, n := range s.nodes {
+		n.with(func() { n.fate = func(int) kv.Outcome { return outcome } })
+	}
+}
+
 // handOver has the nodes swap their ensembles.
 func (s *stall) handOver() {
 	s.handovers++

@@ -151,7 +151,7 @@ func (c Command) outcomeOf(err error) (o history.Outcome, expected bool) {
 func outcomeOf(err error) (o history.Outcome, expected bool) {
 	reply, fromServer := errors.AsType[client.ServerError](err)
 	expected = !fromServer ||
-		slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOTAPPLIED", "CLUSTERDOWN_NOTAPPLIED", "LOADING", "OOM", "EXECABORT", "GUARDED", "CANCELLED", "TIMEOUT"}, reply.Code())
+		slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN", "NOTAPPLIED", "LOADING", "OOM", "EXECABORT", "GUARDED", "CANCELLED", "TIMEOUT"}, reply.Code())
 	switch outcome, fromClient := errors.AsType[client.Outcome](err); {
 	case outcome == client.ErrRefused:
 		return history.Refused, expected

@@ -2,6 +2,7 @@ package command
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -60,4 +61,11 @@ func ErrUnknown(args Args) *wire.Error {
 		start = fmt.Appendf(start, "'%s' ", arg[:min(len(arg), quoted-len(start))])
 	}
 	return wire.Errorf(wire.Err, "unknown command '%s', with args beginning with: %s", args[0][:min(len(args[0]), quoted)], start)
+}
+
+// IsRedisError reports whether Redis refuses a malformed read in the same words. An error that has come from a node is known only by its text.
+func IsRedisError(err *wire.Error) bool {
+	shared := []*wire.Error{ErrSyntax, ErrInteger, errBitOffset, errBitSought, errFieldType, errOverflowType, errFieldsOnlyRO}
+	return strings.HasPrefix(err.Text, "wrong number of arguments") || strings.HasPrefix(err.Text, "invalid expire time") ||
+		slices.ContainsFunc(shared, func(known *wire.Error) bool { return known.Text == err.Text })
 }

@@ -57,7 +57,7 @@ func TestTroubleWithOneReadOfABundleFailsNoOther(t *testing.T) {
 	large := strings.Repeat("l", 100<<10)
 	c.script("SET a 1 => OK\nSET b 2 => OK\nSET large " + large + " => OK")
 	c.send("GET down", "GET a", "GET large", "GETRANGE c x y", "GET b")
-	c.expect("CLUSTERDOWN_NOTAPPLIED...", "1", large, "ERR...", "2")
+	c.expect("NOTAPPLIED...", "1", large, "ERR...", "2")
 }
 
 func TestAReplyDoesNotWaitLongForTheRestOfItsPipeline(t *testing.T) {

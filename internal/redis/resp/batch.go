@@ -16,6 +16,8 @@ type batch struct {
 	// started counts its requests that were submitted.
 	started  int
 	keptTurn keptTurn
+	// awaited is how many replies phpredis would wait for, if the batch is an EXEC that may be its own.
+	awaited int
 }
 
 // runBatch runs every complete request in the input.
@@ -113,10 +115,20 @@ func (c *conn) endBatch() {
 		c.server.slowLog.noteBatch(c, took)
 	}
 	c.answered, c.started = [Kinds]int{}, 0
-	if !c.replies.publish(c.out) || c.budget.evicted() {
+	if !c.publish() || c.budget.evicted() {
 		c.quitting = true
 	}
 	c.out, c.op.out = nil, nil
+}
+
+// publish passes on the batch's replies, and waits for room. It reports whether the client can still be written to.
+func (c *conn) publish() bool {
+	if c.server.isNode() {
+		return c.replies.publish(c.out)
+	}
+	// A gateway's connection never writes by itself, so that it can read ahead while the client does not read.
+	c.replies.post(c.out)
+	return c.awaitReplies(c.replies.hasRoom)
 }
 
 func (c *conn) breakBatch() {
@@ -125,7 +137,7 @@ func (c *conn) breakBatch() {
 }
 
 // settle waits until everything that this client has asked so far is answered.
-func (c *conn) settle() { betweenBatches(c, c.replies.settle) }
+func (c *conn) settle() { betweenBatches(c, func() { c.awaitReplies(c.replies.settled) }) }
 
 // betweenBatches is for a wait that needs the requests so far to be under way.
 func betweenBatches(c *conn, wait func()) {
@@ -137,6 +149,13 @@ func betweenBatches(c *conn, wait func()) {
 }
 
 func (c *conn) fail(err *wire.Error) {
+	c.writeError(c.out, c.audienceFor(&c.call), err)
+}
+
+// writeError may be called on any goroutine.
+func (c *conn) writeError(out *wire.Output, to audience, err *wire.Error) {
 	c.counters.errors[err.Code].Add(1)
-	c.out.Error(c.audienceFor(&c.call).word(err))
+	err = to.word(err)
+	c.lastFailure.Store(err)
+	out.Error(err)
 }

@@ -141,7 +141,7 @@ func listClients(c *conn, filters command.Args) *wire.Error {
 			return errNoBuffer
 		}
 	}
-	c.out.Text(lines.String())
+	c.out.Verbatim(lines.String())
 	return nil
 }
 

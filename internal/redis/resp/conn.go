@@ -66,6 +66,9 @@ type conn struct {
 	// tunnelled is set if this connection is itself the other end of a tunnel.
 	tunnelled atomic.Bool
 
+	// lastFailure is the last error that was sent, since the last EXEC that may be phpredis's.
+	lastFailure atomic.Pointer[wire.Error]
+
 	// cutShort is the digest of the last script, if that ran out of time after it had begun.
 	cutShort string
 	// endWait, unless nil, ends the CAS.WAIT in hand, which has borrowed memory.
@@ -120,8 +123,7 @@ type session struct {
 type lasting struct {
 	// greeted is set on a node once TUTTI.HELLO has succeeded, so that the caller is a gateway or a Go client of this cluster.
 	greeted bool
-	// introduced is set by HELLO and CLIENT SETINFO, with which most libraries open.
-	introduced bool
+	signs   signs
 	// refusedWatch is set by a WATCH. Any later transaction may be that of a caller who has overlooked the error.
 	refusedWatch bool
 }
@@ -214,13 +216,17 @@ func (c *conn) serve() {
 	// From here on, all but waiting counts as work, whether or not a command comes of it.
 	c.budget.member.Start()
 	var fatal *wire.Error
-	for fatal == nil && !c.quitting && !c.ending() {
+	for fatal == nil && !c.quitting && !c.ending() && c.ahead.overrun == nil {
 		if fatal = c.read(); fatal == nil {
 			if c.budget.member.Due() {
 				c.takeTurn(keepBatch)
 			}
 			fatal = c.runBatch()
+			c.watchExec()
 		}
+	}
+	if fatal == nil && c.ahead.overrun != nil {
+		c.refuseOverrun()
 	}
 	if c.stream != nil {
 		c.stream.close()
@@ -243,7 +249,8 @@ func (c *conn) serve() {
 		c.out.Error(errGoodbye)
 		c.endBatch()
 	}
-	c.replies.settle()
+	c.awaitReplies(c.replies.settled)
+	c.ahead.release(&c.budget)
 	c.executor.close()
 	c.endTransaction()
 	// A timer that has been stopped can keep the connection alive for a while.

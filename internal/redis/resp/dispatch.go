@@ -118,7 +118,7 @@ func init() {
 	add("readwrite", 1, onOutput(agree), gatewaysOnly)
 	add("asking", 1, onOutput(agree), gatewaysOnly)
 
-	add("command", -1, onOutput(describeCommands), greetless)
+	add("command", -1, describeCommands, greetless)
 	add("info", -1, serveInfo, greetless)
 	add("slowlog", -2, serveSlowLog, greetless)
 	add("config", -2, onOutput(config), greetless)
@@ -142,6 +142,8 @@ func init() {
 	handlers["cas.wait"].Keys = command.Keys{First: 2, Last: -2, Step: 2}
 	add("subscribe", -2, onGateway((*forwarder).subscribe), gatewaysOnly)
 	add("unsubscribe", -1, (*conn).unsubscribe, gatewaysOnly)
+	add("punsubscribe", -1, (*conn).unsubscribeFromNothing, gatewaysOnly)
+	add("sunsubscribe", -1, (*conn).unsubscribeFromNothing, gatewaysOnly)
 	add("tutti.stream", 2, onNode((*local).openStream), nodesOnly)
 	add("tutti.watch", -2, onStream((*stream).watchEnsembles), nodesOnly|streamsOnly)
 	add("tutti.await", -4, onStream((*stream).await), nodesOnly|streamsOnly)
@@ -244,6 +246,7 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 
 // check makes a request the call in hand, and returns its slot unless it may not run.
 func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) {
+	c.call.Spec = nil // The wording of a refusal goes by it.
 	switch {
 	case c.local != nil && !c.greeted && isOwnCommand(args[0]) && (h == nil || h.flags&greetless == 0):
 		c.quitting = true

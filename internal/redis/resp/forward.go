@@ -417,7 +417,7 @@ const longestPace = 400 * time.Millisecond
 
 // pace lets the commands so far be answered before more are taken in.
 func (g *forwarder) pace() {
-	betweenBatches(g.conn, func() { g.conn.replies.settleWithin(longestPace) })
+	betweenBatches(g.conn, func() { g.conn.replies.awaitWithin(longestPace, g.conn.replies.settled) })
 	g.pacedUntil = g.conn.arrived
 }
 

@@ -24,6 +24,7 @@ type inbox struct {
 	filled    bool      // the last read filled the buffer
 	streaming bool      // the last read, under TLS, was large
 	activity  activity
+	ahead     readAhead
 }
 
 // resize replaces the buffer, if the budget allows.
@@ -78,11 +79,11 @@ func (in *inbox) read() *wire.Error {
 		return nil
 	}
 	c.budget.member.Stop()
-	n, err := c.socket.Read(in.input[len(in.input):cap(in.input)])
+	n, err := in.receive(in.input[len(in.input):cap(in.input)])
 	c.budget.member.Start()
 	c.budget.member.Charge(perWaking + time.Duration(n)*perInputByte)
 	closed := err == io.EOF
-	if err == nil {
+	if err == nil && len(in.ahead.chunks) == 0 {
 		n, closed = in.readRest(n)
 	}
 	if closed {

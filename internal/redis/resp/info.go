@@ -50,7 +50,7 @@ func serveInfo(c *conn, args command.Args) *wire.Error {
 			texts = append(texts, "# "+title+"\r\n"+fields(section[1:]...))
 		}
 	}
-	c.out.Text(strings.Join(texts, "\r\n"))
+	c.out.Verbatim(strings.Join(texts, "\r\n"))
 	return nil
 }
 

@@ -25,13 +25,12 @@ func (g *forwarder) describeCluster(args command.Args) *wire.Error {
 	case sub == "myid" || sub == "myshardid":
 		out.Text(gatewayID)
 	case sub == "info":
-		out.Text(fields("cluster_state", "ok", "cluster_slots_assigned", slot.Count, "cluster_slots_ok", slot.Count,
+		out.Verbatim(fields("cluster_state", "ok", "cluster_slots_assigned", slot.Count, "cluster_slots_ok", slot.Count,
 			"cluster_slots_pfail", 0, "cluster_slots_fail", 0, "cluster_known_nodes", 1, "cluster_size", 1))
 	case sub == "nodes":
-		out.Text(fmt.Sprintf("%s %s:%d@0 myself,master - 0 0 1 connected %d-%d\n", gatewayID, host, port, first, last))
+		out.Verbatim(fmt.Sprintf("%s %s:%d@0 myself,master - 0 0 1 connected %d-%d\n", gatewayID, host, port, first, last))
 	case sub == "slots":
-		out.Array(1)
-		writeArray(out, first, last, func() { writeArray(out, host, port, gatewayID) })
+		return g.conn.writeSlots(first, last, host, port)
 	case sub == "shards":
 		out.Array(1)
 		writeMap(out, "slots", func() { writeArray(out, first, last) }, "nodes", func() {

@@ -47,7 +47,7 @@ func TestARequestThatCannotBeReadInTimeIsRefusedAndTheNextIsServed(t *testing.T)
 	}{
 		{[][]byte{encode("INCR", "b"), large, encode("INCR", "b")}, []string{"1", "TRYAGAIN too many...", "2"}},
 		{[][]byte{encode("MULTI"), encode("SET", "a", "x"), large, encode("EXEC")}, []string{"OK", "QUEUED", "TRYAGAIN...", "EXECABORT..."}},
-		{[][]byte{watch, encode("MULTI"), encode("SET", "a", "x"), encode("EXEC")}, []string{"NOWATCH...", "OK", "QUEUED", "EXECABORT..."}},
+		{[][]byte{watch, encode("MULTI"), encode("SET", "a", "x"), encode("EXEC")}, []string{"NOWATCH...", "OK", "NOWATCH...", "EXECABORT..."}},
 	} {
 		client := f.dial()
 		go client.Write(slices.Concat(c.requests...))

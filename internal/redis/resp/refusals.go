@@ -3,6 +3,7 @@ package resp
 import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -17,9 +18,10 @@ type audience uint8
 const (
 	// stockClient is a caller of a gateway.
 	stockClient audience = iota
-	// silentReader is a stock client that has not said what it is, and reads. It may be phpredis's
-	// cluster client, to which an ordinary error is an absent key.
+	// silentReader is a stock client that has not said what it is, and reads. It may be phpredis, which gives the same
+	// false for an error that begins with ERR as for an absent key. silentScript is one that runs a script.
 	silentReader
+	silentScript
 	// loggedOut is one that can have had nothing run that would matter.
 	loggedOut
 	// ownClient is a caller of a node. If it is served any key it is the Go client, which knows that a refusal is of one command.
@@ -33,7 +35,10 @@ func (c *conn) audienceFor(call *command.Call) audience {
 		return ownClient
 	case c.role == auth.None:
 		return loggedOut
-	case !c.introduced && call.Spec != nil && call.Reveals():
+	case !c.signs.silent() || call.Spec == nil:
+	case call.HasScript():
+		return silentScript
+	case call.Reveals():
 		return silentReader
 	}
 	return stockClient
@@ -43,10 +48,11 @@ func (c *conn) audienceFor(call *command.Call) audience {
 func (a audience) word(err *wire.Error) *wire.Error {
 	misleads := err.Code == wire.ClusterDown || err.Code == wire.TryAgain && a != loggedOut
 	switch {
-	case !misleads || a == ownClient:
-		return err
-	case a == silentReader:
-		return &wire.Error{Code: wire.Custom, Text: wire.Loud + wire.NotApplied + " " + err.Text}
+	case misleads && a != ownClient:
+		return &wire.Error{Code: wire.Custom, Text: wire.NotApplied + " " + err.Text}
+	case err.Code != wire.Err:
+	case a == silentReader && !command.IsRedisError(err), a == silentScript && (script.IsOverLimit(err) || err.Text == errLongReply.Text):
+		return &wire.Error{Code: wire.Custom, Text: wire.Refused + " " + err.Text}
 	}
-	return &wire.Error{Code: wire.Custom, Text: wire.NotApplied + " " + err.Text}
+	return err
 }

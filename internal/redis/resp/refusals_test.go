@@ -39,11 +39,11 @@ func TestAStockClientIsNeverInvitedToSendAPipelineAgain(t *testing.T) {
 }
 
 func TestNoRefusalOfASilentClientCanPassForAnAbsentKey(t *testing.T) {
-	f := start(t, Config{Gateway: &refusingGateway{refusal: failures[kv.Electing]}})
-	for _, command := range []string{"GET a", "EXISTS a", "GETDEL a", "SET a 1 NX GET"} {
-		f.dial().script(command + " => CLUSTERDOWN_NOTAPPLIED ...")
-		f.dial().script("HELLO 2 => [...\n" + command + " => NOTAPPLIED ...")
-		f.dial().introduced().script(command + " => NOTAPPLIED ...")
+	f := start(t, Config{Gateway: &refusingGateway{refusal: errLongReply}})
+	for _, command := range []string{"GET a", "EVAL return(1) 1 a", "EXISTS a", "GETDEL a", "SET a 1 NX GET"} {
+		f.dial().script(command + " => REFUSED ...")
+		f.dial().script("HELLO 2 => [...\n" + command + " => ERR ...")
+		f.dial().introduced().script(command + " => ERR ...")
 	}
-	f.dial().script("SET a get => NOTAPPLIED ...")
+	f.dial().script("SET a get => ERR ...")
 }

@@ -58,6 +58,8 @@ type replies struct {
 	// sentAt is the time.Duration since the server's start at which a reply was last sent.
 	sentAt  atomic.Int64
 	writing atomic.Bool
+	// tookAt is the like of sentAt at which the client last took a part of what is being sent, or that began.
+	tookAt atomic.Int64
 }
 
 func (r *replies) lastSent() time.Time {
@@ -98,6 +100,14 @@ func (r *replies) pacedByCluster() (paced, borrowing bool) {
 // stuck reports whether the client has been slow to take what is being sent to it.
 func (r *replies) stuck() bool {
 	return r.writing.Load() && time.Since(r.lastSent()) >= linger
+}
+
+// blockedFor returns how long the client has taken nothing of what is being sent to it.
+func (r *replies) blockedFor() time.Duration {
+	if !r.writing.Load() {
+		return 0
+	}
+	return time.Since(r.conn.server.started) - time.Duration(r.tookAt.Load())
 }
 
 // enqueue reserves the next place for s, after moving the replies in out into line. It
@@ -176,13 +186,7 @@ func (r *replies) chargeStalled() {
 func (r *replies) publish(out *wire.Output) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.ready == nil && r.first == nil && out.Len() > 0 {
-		r.ready = out
-		r.backlog += out.Len()
-	} else {
-		r.add(out)
-		freeOutput(out)
-	}
+	r.take(out)
 	if !r.sending {
 		r.sending = true
 		r.send()
@@ -193,6 +197,29 @@ func (r *replies) publish(out *wire.Output) bool {
 	return !r.broken
 }
 
+// post takes out, and has another goroutine send whatever is ready.
+func (r *replies) post(out *wire.Output) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.take(out); r.ready != nil && !r.sending {
+		r.sending = true
+		r.conn.budget.couriers.start(&r.sendLater)
+	}
+}
+
+func (r *replies) take(out *wire.Output) {
+	if r.ready == nil && r.first == nil && out.Len() > 0 {
+		r.ready = out
+		r.backlog += out.Len()
+	} else {
+		r.add(out)
+		freeOutput(out)
+	}
+}
+
+// settled is called with mu held.
+func (r *replies) settled() bool { return r.backlog == 0 }
+
 // settle waits until everything published has been sent.
 func (r *replies) settle() {
 	r.mu.Lock()
@@ -202,10 +229,14 @@ func (r *replies) settle() {
 	}
 }
 
-// settleWithin is settle for at most some time.
-func (r *replies) settleWithin(d time.Duration) {
+// awaitWithin waits for a condition, which is checked with mu held. It reports whether that came true in time, and
+// whether the client can still be written to.
+func (r *replies) awaitWithin(d time.Duration, condition func() bool) (done, open bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if condition() {
+		return true, !r.broken
+	}
 	over := false
 	defer time.AfterFunc(d, func() {
 		r.mu.Lock()
@@ -213,9 +244,11 @@ func (r *replies) settleWithin(d time.Duration) {
 		over = true
 		r.drained.Broadcast()
 	}).Stop()
-	for r.backlog > 0 && !over {
+	for !done && !over {
 		r.drained.Wait()
+		done = condition()
 	}
+	return done, !r.broken
 }
 
 func (r *replies) add(out *wire.Output) {
@@ -279,6 +312,7 @@ func (r *replies) send() {
 		if out.Len() > 2*batchOutput {
 			stalled = time.AfterFunc(stalledAfter, r.chargeStalled)
 		}
+		r.tookAt.Store(int64(now.Sub(r.conn.server.started)))
 		r.writing.Store(true)
 		broken = broken || out.Send(r) != nil
 		r.writing.Store(false)
@@ -329,6 +363,9 @@ func (r *replies) allowTime(now time.Time) {
 func (r *replies) Write(b []byte) (int, error) {
 	c := r.conn
 	n, err := c.socket.Write(b)
+	if len(b) >= batchOutput { // More may follow.
+		r.tookAt.Store(int64(time.Since(c.server.started)))
+	}
 	if err != nil {
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			c.counters.dropped.Store(true)

@@ -55,7 +55,7 @@ var keyless = map[string][]string{
 	// These tell nothing of any key.
 	"hello": nil, "auth": nil, "quit": nil, "reset": nil, "select": nil, "readonly": nil, "readwrite": nil, "asking": nil,
 	"ping": nil, "echo": nil, "time": nil, "role": nil, "command": nil, "info": nil,
-	"multi": nil, "exec": nil, "discard": nil, "unwatch": nil, "unsubscribe": nil,
+	"multi": nil, "exec": nil, "discard": nil, "unwatch": nil, "unsubscribe": nil, "punsubscribe": nil, "sunsubscribe": nil,
 	"tutti.clock": nil, "tutti.hello": nil, "tutti.crowd": nil, "tutti.group": nil, "tutti.map": nil, "tutti.peers": nil, "tutti.role": nil,
 	"tutti.stream": nil, "tutti.cancel": nil, "tutti.positions": nil, "tutti.token": nil,
 	"acl":     {"whoami"},

@@ -103,6 +103,8 @@ type Server struct {
 	plenty     plenty
 	latestMap  atomic.Pointer[routeMap]
 	closing    atomic.Bool
+	// advised has the advice to operators that has been logged.
+	advised    sync.Map
 	running    sync.WaitGroup
 	rejections atomic.Int32 // under way
 	// life ends when the shutdown begins.

@@ -28,7 +28,7 @@ func TestHandshake(t *testing.T) {
 		CLIENT SETINFO LIB-NAME x => OK
 		CLIENT PAUSE 1 => ERR unknown subcommand ...
 		CONFIG GET append* => map[appendonly yes appendfsync always]
-		COMMAND INFO get lpush => [[get 2 [fast readonly] 1 1 1 [] [] [] []] null]
+		COMMAND INFO get lpush => [[get 2 [readonly fast] 1 1 1 [] [] [map[flags [RO access] begin_search map[type index spec map[index 1]] find_keys map[type range spec map[lastkey 0 keystep 1 limit 0]]]] []] null]
 		COMMAND GETKEYS CAS.SET a 0 x b 0 y PX 5 => [a b]
 		COMMAND GETKEYS MSETEX 2 a x b y PX 5 => [a b]
 		SELECT 1 => ERR ...

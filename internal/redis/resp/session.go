@@ -39,7 +39,7 @@ func (c *conn) hello(args command.Args) *wire.Error {
 	if c.role == auth.None {
 		return wire.Errorf(wire.NoAuth, "Authentication required: send AUTH first, or HELLO <version> AUTH <user> <password>.")
 	}
-	c.introduced = true
+	c.signs.introduced = true
 	c.resp3, c.out.RESP3 = resp3, resp3
 	proto := 2
 	if resp3 {
@@ -85,6 +85,7 @@ func (s *session) setName(name []byte) *wire.Error {
 		return wire.Errorf(wire.Err, "Client names cannot contain spaces, newlines or special characters.")
 	}
 	s.name = string(name)
+	s.signs.noteName(s.name)
 	return nil
 }
 
@@ -101,9 +102,9 @@ func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args comm
 	case sub == "getname" && n == 0:
 		out.Text(s.name)
 	case sub == "info" && n == 0:
-		out.Text(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", id, socket.RemoteAddr(), socket.LocalAddr(), s.name))
+		out.Verbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", id, socket.RemoteAddr(), socket.LocalAddr(), s.name))
 	case sub == "setinfo" && n == 2:
-		s.introduced = true
+		s.signs.introduced = true
 		out.OK()
 	case sub == "no-evict" && n == 1, sub == "no-touch" && n == 1, sub == "capa" && n > 0:
 		out.OK()
@@ -166,6 +167,9 @@ func writeMap(out *wire.Output, pairs ...any) {
 	writeEach(out, pairs)
 }
 
+// statuses is a set of short words, for writeArray and writeMap.
+type statuses []string
+
 // writeArray writes a reply that is not worth encoding by hand.
 func writeArray(out *wire.Output, items ...any) {
 	out.Array(len(items))
@@ -183,6 +187,11 @@ func writeEach(out *wire.Output, items []any) {
 			out.Array(len(item))
 			for _, s := range item {
 				out.Text(s)
+			}
+		case statuses:
+			out.Set(len(item))
+			for _, s := range item {
+				out.Status(s)
 			}
 		case func():
 			item()

@@ -108,8 +108,7 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	if err == nil {
 		out.Append(&s.reply)
 	} else {
-		s.conn.counters.errors[err.Code].Add(1)
-		out.Error(s.audience.word(err))
+		s.conn.writeError(out, s.audience, err)
 	}
 	out.Append(&s.following)
 	if err != nil || s.reply.Len() > 0 { // A script that runs again has no reply yet.

@@ -135,10 +135,7 @@ func (c *conn) unsubscribe(args command.Args) *wire.Error {
 		}
 	}
 	if len(channels) == 0 {
-		c.out.Push(3)
-		c.out.Text("unsubscribe")
-		c.out.Null()
-		c.out.Int(0)
+		confirmNoChannel(c.out, "unsubscribe", 0)
 	}
 	for _, channel := range channels {
 		c.subscriptions.end(string(channel), c.executor)
@@ -146,6 +143,30 @@ func (c *conn) unsubscribe(args command.Args) *wire.Error {
 		c.afterReply()
 	}
 	return nil
+}
+
+// unsubscribeFromNothing serves PUNSUBSCRIBE and SUNSUBSCRIBE. There are no such subscriptions, but libraries end all kinds
+// when they are done with a connection. As in Redis, the count is of ordinary channels and patterns, or else of shards' channels.
+func (c *conn) unsubscribeFromNothing(args command.Args) *wire.Error {
+	what, count := c.call.Spec.Name, 0
+	if what == "punsubscribe" {
+		count = len(c.subscriptions)
+	}
+	if len(args) == 1 {
+		confirmNoChannel(c.out, what, count)
+	}
+	for _, channel := range args[1:] {
+		confirmChannel(c.out, what, string(channel), count)
+		c.afterReply()
+	}
+	return nil
+}
+
+func confirmNoChannel(out *wire.Output, what string, count int) {
+	out.Push(3)
+	out.Text(what)
+	out.Null()
+	out.Int(int64(count))
 }
 
 func confirmChannel(out *wire.Output, what, channel string, count int) {
@@ -162,7 +183,7 @@ func (all subscriptions) check(h *handler, resp3 bool) *wire.Error {
 		return nil
 	}
 	switch h.Name {
-	case "subscribe", "unsubscribe", "ping", "quit", "reset":
+	case "subscribe", "unsubscribe", "punsubscribe", "sunsubscribe", "ping", "quit", "reset":
 		return nil
 	case "auth", "hello":
 	default:

@@ -27,6 +27,8 @@ type transaction struct {
 	split    bool // a command was queued for another slot; as in Redis, EXEC says so
 	writes   bool
 	scripted bool // it has a script
+	stepwise bool // its MULTI may be phpredis's
+	queued   int  // how many commands were answered QUEUED
 	cost     int
 	keys     int // a call without keys counts as one
 	bytes    int // of the queued calls' arguments
@@ -95,7 +97,7 @@ func (c *conn) begin(command.Args) *wire.Error {
 	if c.inMulti() {
 		return wire.Errorf(wire.Err, "MULTI calls can not be nested")
 	}
-	c.beginTransaction()
+	c.beginTransaction().stepwise = c.sentAlone(loneMulti)
 	c.out.OK()
 	return nil
 }
@@ -111,6 +113,9 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 	if !h.queueable() {
 		err = wire.Errorf(wire.Err, "Tutti does not support '%s' inside a transaction", h.Name)
 	}
+	if c.refusedWatch {
+		err = errNoWatch // If only EXEC failed, phpredis would need a new connection, which knows of no refusal.
+	}
 	if err != nil {
 		t.fail()
 		return err
@@ -119,6 +124,7 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 		t.addCall(&c.call)
 	}
 	t.addSlot(at)
+	t.queued++
 	c.out.Status("QUEUED")
 	return nil
 }
@@ -146,6 +152,7 @@ func (c *conn) exec(command.Args) *wire.Error {
 	}
 	t := c.multi
 	defer c.endTransaction()
+	c.noteExec(t)
 	switch {
 	case c.refusedWatch:
 		return errAfterWatch

@@ -9,7 +9,7 @@ import (
 
 // Many callers may share the connection, and any of them may have overlooked the refusal.
 func TestAConnectionThatHasSentWatchRunsNoTransaction(t *testing.T) {
-	const aborted = "MULTI => OK\nSET a lost => QUEUED\nEXEC => EXECABORT Transaction discarded, as is every one..."
+	const aborted = "MULTI => OK\nSET a lost => NOWATCH...\nEXEC => EXECABORT Transaction discarded, as is every one..."
 	_, grants := withUsers()
 	for name, watch := range map[string]string{
 		"an ordinary one":      "WATCH a => NOWATCH Tutti has no WATCH...",
@@ -18,7 +18,7 @@ func TestAConnectionThatHasSentWatchRunsNoTransaction(t *testing.T) {
 		"too many keys":        "WATCH" + strings.Repeat(" a", command.MaxKeys+1) + " => NOWATCH...",
 		"caching":              "CLIENT CACHING YES => ERR...\nWATCH a => NOWATCH...",
 		"before the login":     "RESET => RESET\nWATCH a => NOWATCH...\nAUTH bob x => OK",
-		"inside MULTI":         "MULTI => OK\nWATCH a => NOWATCH...\nSET a lost => QUEUED\nEXEC => EXECABORT...",
+		"inside MULTI":         "MULTI => OK\nWATCH a => NOWATCH...\nSET a lost => NOWATCH...\nEXEC => EXECABORT...",
 		"with the former name": "HELLO 3 SETNAME keeps-watch => map...\nWATCH a => NOWATCH...",
 	} {
 		t.Run(name, func(t *testing.T) {

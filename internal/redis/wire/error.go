@@ -54,9 +54,8 @@ var codeNames = [Codes]string{
 // NotApplied is the word in which TryAgain and ClusterDown are put to a stock client.
 const NotApplied = "NOTAPPLIED"
 
-// Loud goes before NotApplied for a client that may be phpredis's cluster client, which throws only on an
-// error that begins with CLUSTERDOWN. The libraries that send a pipeline again after CLUSTERDOWN compare the whole word.
-const Loud = "CLUSTERDOWN_"
+// Refused is the word in which Err is put to a client that may be phpredis, if it could take that for an absent key.
+const Refused = "REFUSED"
 
 func (c Code) String() string { return codeNames[c] }
 

@@ -101,6 +101,17 @@ func (o *Output) Flag(set bool) {
 // Text writes a bulk string.
 func (o *Output) Text(s string) { bulk(o, s) }
 
+// Verbatim writes text that is meant to be shown as it is, which in RESP2 is a bulk string.
+func (o *Output) Verbatim(s string) {
+	if !o.RESP3 {
+		o.Text(s)
+		return
+	}
+	const format = "txt:"
+	o.number('=', int64(len(format)+len(s)))
+	o.bytes = append(append(append(o.bytes, format...), s...), "\r\n"...)
+}
+
 // Bulk writes a copy of b as a bulk string.
 func (o *Output) Bulk(b []byte) { bulk(o, b) }
 

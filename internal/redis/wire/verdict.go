@@ -21,7 +21,7 @@ const (
 
 // verdicts is by the first word of an error. Nodes must never let a caller choose one of these, or a write could be applied twice.
 var verdicts = map[string]Verdict{
-	Moved.String(): Passing, TryAgain.String(): Passing, ClusterDown.String(): Passing, NotApplied: Passing, Loud + NotApplied: Passing, "LOADING": Passing,
+	Moved.String(): Passing, TryAgain.String(): Passing, ClusterDown.String(): Passing, NotApplied: Passing, "LOADING": Passing,
 
 	OutOfMemory.String(): Barred, CrossSlot.String(): Barred, NoAuth.String(): Barred, NoPerm.String(): Barred, WrongPass.String(): Barred,
 	NoProto.String(): Barred, ExecAbort.String(): Barred, Goodbye.String(): Barred, NoScript.String(): Barred, NoWatch.String(): Barred,

@@ -1,5 +1,6 @@
 // Takes the steps of a purchase through a JavaScript library. buyers_test.go describes them.
 
+import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -10,6 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
  * @property {(key: string) => Promise<unknown>} [count]
  * @property {(key: string) => Promise<unknown>} [fill]
  * @property {(key: string) => Promise<string>} series
+ * @property {(words: string) => Promise<unknown>} send takes them with commas between
  * @property {() => Promise<unknown>} size
  * @property {(key: string, fan: string) => Promise<unknown>} buy gives null if the transaction did not apply
  */
@@ -44,6 +46,7 @@ async function openIoredis({ name, careful, timeout }) {
   const { Cluster, Redis } = await import(library);
   const tutti = kind === "cluster" ? new Cluster(urls, { redisOptions }) : new Redis(urls[0], redisOptions);
   tutti.on("error", ignore);
+  if (tutti instanceof Cluster) await once(tutti, "ready").catch((error) => (tutti.disconnect(), Promise.reject(error.lastNodeError ?? error)));
   return {
     watch: (key) => tutti.watch(key),
     get: (key) => tutti.get(key),
@@ -51,6 +54,7 @@ async function openIoredis({ name, careful, timeout }) {
     count: (key) => tutti.incrby(key, 4242),
     series: (key) => unawaited((piece) => tutti.append(key, piece)),
     size: () => tutti.dbsize(),
+    send: (words) => tutti.call(words.split(",")[0], words.split(",").slice(1)),
     fill: (key) => Promise.all(fillers.map((value) => tutti.set(key, value))),
   };
 }
@@ -67,6 +71,7 @@ async function openNodeRedis({ name, careful }) {
       count: (key) => tutti.incrBy(key, 4242),
       series: (key) => unawaited((piece) => tutti.append(key, piece)),
       size: () => tutti.dbSize(),
+      send: (words) => tutti.sendCommand(undefined, false, words.split(",")),
       buy: (key, fan) => tutti.multi().set(key, fan).exec(),
     };
   }
@@ -78,6 +83,7 @@ async function openNodeRedis({ name, careful }) {
     count: (key) => tutti.incrBy(key, 4242),
     series: (key) => unawaited((piece) => tutti.append(key, piece)),
     size: () => tutti.dbSize(),
+    send: (words) => tutti.sendCommand(words.split(",")),
     fill: (key) => Promise.all(fillers.map((value) => tutti.set(key, value))),
   };
 }
@@ -103,6 +109,7 @@ async function openGlide({ name }) {
     fill: (key) => inBatch(fillers.map((value) => ["SET", key, value])),
     series: async (key) => ((await inBatch(pieces.map((piece) => ["APPEND", key, piece]))) ?? []).map((reply) => Number(typeof reply === "number")).join(""),
     size: () => tutti.dbsize(),
+    send: (words) => tutti.customCommand(words.split(",")),
     count: (key) => tutti.incrBy(key, 4242),
     get: (key) => tutti.get(key),
     buy: (key, fan) =>

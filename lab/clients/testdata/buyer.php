@@ -10,7 +10,7 @@ function open(string $address, string $kind): Redis|RedisCluster
     }
     [$host, $port] = explode(':', $address);
     $tutti = new Redis();
-    $tutti->connect($host, (int) $port, 3, null, 0, 3);
+    $tutti->connect($host, (int) $port, 3);
     return $tutti;
 }
 
@@ -23,13 +23,13 @@ while (($line = fgets(STDIN)) !== false) {
             'count' => $tutti->incrBy($key, 4242),
             'set' => $tutti->set($key, $fan, ['nx']),
             'eval' => $tutti->eval("return redis.call('set', KEYS[1], 1)", [$key], 1),
-            'rawCommand' => $tutti->rawCommand(...[...($kind === 'cluster' ? [$key] : []), 'CAS.SET', $key, 0, $fan]),
-            'exec' => $tutti->multi()->set($key, $fan)->exec(),
-            'lastError' => $tutti->getLastError(),
+            'rawCommand' => $tutti->rawCommand('CAS.SET', $key, 0, $fan),
+            'exec' => $tutti->multi()->set($key, $fan)->expire($key, 600)->get($key)->exec(),
             'browse' => $tutti->get($key) ?: null,
             'fill' => array_reduce(range(0, 99), fn ($pipeline, $i) => $pipeline->set($key, sprintf('%01000d', $i)), $tutti->pipeline())->exec(),
             'series' => implode(array_map(fn ($i) => (int) is_int($tutti->append($key, "$i,")), range(0, 39))),
-            'size' => $tutti->dbSize(...($kind === 'cluster' ? ['any'] : [])),
+            'send' => $tutti->rawCommand(...explode(',', $key)),
+            'size' => $tutti->dbSize(),
             'buy' => $tutti->multi()->set($key, $fan)->exec() === [true],
         }];
     } catch (Throwable $error) {

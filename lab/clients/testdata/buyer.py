@@ -49,6 +49,9 @@ class Buyer:
             pipeline.append(key, f"{number},")
         return "".join(str(int(isinstance(reply, int))) for reply in pipeline.execute(raise_on_error=False))
 
+    def send(self, _fan: str, words: str) -> Any:
+        return self.tutti.execute_command(*words.split(","))
+
     def size(self, _fan: str, _key: str) -> Any:
         return self.tutti.dbsize()
 

@@ -20,6 +20,7 @@ $stdin.each_line do |line|
     when "browse" then tutti.get(key)
     when "fill" then tutti.pipelined { |pipeline| 100.times { |i| pipeline.set(key, format("%01000d", i)) } }
     when "series" then tutti.pipelined { |pipeline| 40.times { |i| pipeline.append(key, "#{i},") } }.map { |length| length.is_a?(Integer) ? 1 : 0 }.join
+    when "send" then tutti.call(*key.split(","))
     when "size" then tutti.dbsize
     when "buy" then tutti.multi { |transaction| transaction.set(key, fan) } == ["OK"]
     end

@@ -1,6 +1,6 @@
 // Sends one batch through ioredis or node-redis at their default settings, and ignores the replies.
 
-import { Cluster, Redis } from "ioredis";
+import { Redis } from "ioredis";
 import { createClient, createCluster } from "redis";
 
 const [library, address, kind, batch, ...lines] = process.argv.slice(2);
@@ -8,7 +8,7 @@ const url = `redis://${address}`;
 const commands = lines.map((line) => line.split(" "));
 let sent;
 if (library === "ioredis") {
-  const tutti = kind === "cluster" ? new Cluster([url]) : new Redis(url);
+  const tutti = new Redis(url);
   const named = commands.map(([name, ...args]) => [name.toLowerCase(), ...args]);
   sent = (batch === "transaction" ? tutti.multi(named) : tutti.pipeline(named)).exec();
 } else {

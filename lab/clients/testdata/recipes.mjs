@@ -1,4 +1,4 @@
-// Puts one lock or rate limiter through its ordinary use: recipes.mjs LIBRARY cluster|plain ADDRESS
+// Puts one lock or rate limiter through its ordinary use: recipes.mjs LIBRARY plain ADDRESS
 
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
@@ -12,7 +12,7 @@ import Redlock5 from "redlock5";
 
 const [library, mode, address] = process.argv.slice(2);
 const [host, port] = address.split(":");
-const client = mode === "cluster" ? new Redis.Cluster([{ host, port }]) : new Redis({ host, port });
+const client = new Redis({ host, port });
 const name = randomUUID();
 const SHORT = 2000, LONG = 60000, ALLOWANCE = 10;
 

@@ -2,7 +2,7 @@
 // a line out is JSON.
 
 import { createInterface } from "node:readline";
-import { Cluster, Redis } from "ioredis";
+import { Redis } from "ioredis";
 import { createClient, createCluster } from "redis";
 
 const [library, address, kind] = process.argv.slice(2);
@@ -10,7 +10,7 @@ const url = `redis://${address}`;
 const ignore = () => {};
 let send;
 if (library === "ioredis") {
-  const tutti = kind === "cluster" ? new Cluster([url]) : new Redis(url);
+  const tutti = new Redis(url);
   tutti.on("error", ignore);
   send = (words) => tutti.call(...words);
 } else if (kind === "cluster") {

@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 // Two requests have each marked a seat on a node that survives, when the node that was to decide them is destroyed.
@@ -36,7 +37,7 @@ func TestRequestsThatLostTheirDecisionsWaitForTheOperator(t *testing.T) {
 	}
 	lost, kept := seats[true], seats[false]
 	take := func(step basket.Step) basket.Reply {
-		node := redis.NewClient(&redis.Options{Addr: c.Leader(string(step.Args[1]))})
+		node := redis.NewClient(&redis.Options{Addr: cluster.Name() + "@" + c.Leader(string(step.Args[1])), Dialer: workload.Dial})
 		defer node.Close()
 		var args []any
 		for _, arg := range step.Args {

@@ -237,10 +237,10 @@ func TestAWatcherGetsARefusalNoLaterThanWhatFollowsItsCause(t *testing.T) {
 				if !comesLate {
 					w = s.watchRow()
 				}
-				s.awaitNewPeriod()
 				c, finish := s.coordinate("CAS.DO {b}request IFVER "+seat+" 0 SET "+seat+" ann SET d x", upToTheDecision)
 				s.exchange("DEL " + seat)
 				s.exchange("SET {b}later x")
+				s.pass(100 * ms)
 				if comesLate {
 					w = s.watchRow()
 				}
@@ -257,17 +257,6 @@ func TestAWatcherGetsARefusalNoLaterThanWhatFollowsItsCause(t *testing.T) {
 	}
 }
 
-// awaitNewPeriod lets a refusal that follows at once be accepted at its first try.
-func (s *story) awaitNewPeriod() {
-	period := func() (n int64) {
-		s.leader(0).core.Read(0, new(kv.Txn), opFunc(func(tx *kv.Txn) { n = int64(kv.Raw{Txn: tx}.Basis().Now.Elapsed >> 16) }))
-		return n
-	}
-	for was := period(); period() == was; {
-		s.pass(ms)
-	}
-}
-
 // The request at the position has followed the release of the seat, although no write of the watched ensemble has.
 func TestAWatcherGetsARefusalNoLaterThanARequestWhosePositionFollowsItsTicket(t *testing.T) {
 	t.Parallel()
@@ -275,7 +264,6 @@ func TestAWatcherGetsARefusalNoLaterThanARequestWhosePositionFollowsItsTicket(t 
 		s.exchange("SET a bob")
 		w := s.watchRow()
 		w.history()
-		s.awaitNewPeriod()
 		later := s.newCoordinator("MSET d x {b}later x")
 		prepares := s.takeUpTo(basket.PrepareCommand, later, later.Start())
 		later.Handle(prepares[0], s.answer(prepares[0]), 0)

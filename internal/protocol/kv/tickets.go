@@ -27,6 +27,8 @@ type Tickets struct {
 	// A coordinator has at most one ticket, and so has a key. Every ticket in locks is in byRequest too.
 	byRequest map[uint64]*ticket
 	locks     map[string]*ticket
+	// lastRefusal is the last write that has saved one.
+	lastRefusal table.Seq
 }
 
 // LockNews is what has become of a lock.
@@ -50,6 +52,8 @@ type ticket struct {
 	Attempt
 	number   uint64
 	openedAt elapsed.Time
+	// after was the last write then.
+	after table.Seq
 	// key is the request's, if locks is set.
 	key   string
 	locks bool
@@ -201,6 +205,12 @@ func (h Home) Holds(number uint64) (openedAt elapsed.Time, held bool) {
 	return t.openedAt, true
 }
 
+// OverlapsRefusal is for an attempt that Holds its ticket. It reports whether another's refusal has been saved since just before it got that.
+func (h Home) OverlapsRefusal() bool {
+	ts := h.basis.Tickets
+	return ts.lastRefusal != 0 && ts.lastRefusal >= ts.byRequest[h.attempt.Request].after
+}
+
 // Spend is for the write that stores the decision of an attempt which Holds its ticket.
 func (h Home) Spend(commits bool) {
 	if h.act = spendsOnRefusal; commits {
@@ -231,6 +241,7 @@ func (ts *Tickets) Note(tx *Txn) {
 		if t.spentAt = tx.basis.Next; tx.act == spendsOnCommit {
 			ts.tell(t, Unlocked)
 		} else {
+			ts.lastRefusal = t.spentAt
 			ts.tell(t, Refused)
 		}
 	}
@@ -247,8 +258,8 @@ func (ts *Tickets) open(tx *Txn) {
 		ts.byRequest, ts.locks = map[uint64]*ticket{}, map[string]*ticket{}
 	}
 	ts.Last++
-	t := &ticket{Attempt: tx.attempt, number: ts.Last, openedAt: tx.basis.Now.Elapsed, locks: tx.locks}
-	t.renew(tx.basis.Next - 1)
+	t := &ticket{Attempt: tx.attempt, number: ts.Last, openedAt: tx.basis.Now.Elapsed, after: tx.basis.Next - 1, locks: tx.locks}
+	t.renew(t.after)
 	if ts.byRequest[t.Request] = t; t.locks {
 		t.key = string(tx.lock)
 		earlier := ts.locks[t.key]

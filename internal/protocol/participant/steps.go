@@ -78,12 +78,12 @@ func turnDown(home kv.Home, request []byte, d *basket.Decision) (_ basket.Ruling
 // isTooLate is for a decision whose ticket was given at some time.
 //
 // A subscriber of a request's key gets all the writes between its ticket and its refusal in one message. So that those spans
-// do not overlap for ever, none may cross from one period into the next.
+// do not overlap for ever, none that overlaps an earlier one may cross from one period into the next.
 func isTooLate(home kv.Home, request []byte, d *basket.Decision, openedAt elapsed.Time) bool {
 	if len(d.Parts) > 0 {
 		return int64(home.Elapsed()-openedAt) >= min(cmp.Or(d.Within, marks.TicketLife), marks.TicketLife)
 	}
-	return openedAt>>d.PeriodBits != home.Elapsed()>>d.PeriodBits && home.IsWatched(request)
+	return openedAt>>d.PeriodBits != home.Elapsed()>>d.PeriodBits && home.OverlapsRefusal() && home.IsWatched(request)
 }
 
 // Forget deletes a commit.

@@ -130,7 +130,12 @@ func throughRestarts(t testing.TB, restarts int, judge func(c *seriesClient, tal
 	for i, c := range clients {
 		var miscount error
 		if c.refusal == nil {
-			if size, err := c.send(ctx, "size", "-", "-"); err == nil && size != stored {
+			var size any
+			miscount = devcluster.Until(devtest.Context(t), 50*time.Millisecond, func() (err error) {
+				size, err = c.send(ctx, "size", "-", "-")
+				return err
+			})
+			if miscount == nil && size != stored {
 				miscount = fmt.Errorf("it counts %v keys of %d", size, stored)
 			}
 		}

@@ -6,6 +6,9 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | Release 0.5.0 | |
 |---|---|
 | [one-door](one-door.md) | why nodes serve only gateways and Go clients that name the cluster; the greeting; idle callers |
+| [cluster-clients-at-a-gateway](cluster-clients-at-a-gateway.md) | ten libraries through 60 restarts; why two cluster clients get no map |
+| [phpredis-and-errors](phpredis-and-errors.md) | a refused read that gave `false`; a failed `EXEC` that hung |
+| [reading-ahead](reading-ahead.md), [forms-of-redis](forms-of-redis.md) | a pipeline that is written whole; `INFO` and `COMMAND` as Redis 7 has them |
 | [no-watch](no-watch.md) | why `WATCH` is always refused |
 | [heartbeats-dated-by-arrival](heartbeats-dated-by-arrival.md) | why four seeds made holds late, and when a heartbeat may set a follower's clock |
 | [crowds-of-subscribers](crowds-of-subscribers.md) | admitting 2,000 subscribers to one watch; who pays for a new one |
@@ -172,7 +175,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W85](w85-backup-of-closed-slots.md) | a backup of closed slots passed for a complete one |
 | [W86](w86-resolve-hides-timers.md) | `tutti resolve` showed a confirm as no change |
 | [W87](w87-write-behind-reads.md) | a write behind reads survived a long pause |
-| [W90](w90-leaders-that-maps-lack.md) | a scan left out a node to which the client had just written (partly open) |
+| [W90](w90-leaders-that-maps-lack.md) | a scan left out a node to which the client had just written |
 | [W91](w91-hang-ups-in-the-kernel.md) | a write applied after its client had hung up, since the kernel still held the FIN |
 | [W92](w92-resend-whose-home-was-lost.md) | a resend whose request key was lost was told that nothing had changed (partly open) |
 | [W93](w93-claim-before-its-pools-version.md) | a subscriber got a claim before its pool's new version |
@@ -287,7 +290,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L17](l17-signs-of-life-within-tls.md) | signs of life went beneath TLS |
 | [L20](l20-no-room-for-a-confirms-reply.md) | a confirm found no room for its reply |
 | [L21](l21-date-jumps-under-a-mark.md) | a request's order rested on the time of day not jumping |
-| [L22](l22-phpredis-and-timeouts.md) | phpredis's cluster client takes TIMEOUT for false (open) |
+| [L22](l22-phpredis-and-timeouts.md) | phpredis's cluster client took TIMEOUT for false |
 | [L23](l23-the-end-of-the-log.md) | damage to the end of the log passed for a torn write (partly open) |
 | [L31](l31-reads-among-baskets.md) | reads had no turn among baskets |
 | [L32](l32-a-frozen-leader-and-a-cut.md) | a frozen leader held up a follower (partly open) |
@@ -344,7 +347,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [W15](w15-late-hold-of-other-seats.md) | the box office gave away a seat that it had sold |
 | [W16](w16-restore-advised-a-wipe.md) | a restore that had finished advised wiping its cluster |
 | [W17](w17-commands-to-another-cluster.md) | the operator's commands went to whichever cluster answered first (open only on loopback, where a name is optional) |
-| [W18](w18-scattered-pipelines.md) | redirects scattered a pipeline (partly open) |
+| [W18](w18-scattered-pipelines.md) | redirects scattered a pipeline |
 | [W19](w19-late-batch-of-a-restore.md) | a late batch of a restore brought back deleted keys |
 | [W20](w20-a-shared-token.md) | two containers shared a token, and an old disk voted |
 | [W21](w21-a-second-init.md) | `init` succeeded again on nodes that a cluster was looking for (open for new machines that no member has reached) |

@@ -1,4 +1,6 @@
-# L22: phpredis's cluster client takes TIMEOUT for false (open)
+# L22: phpredis's cluster client takes TIMEOUT for false
+
+Since 0.5.0 [that client cannot connect](cluster-clients-at-a-gateway.md).
 
 **Found by** a review of [loud-outages.md](loud-outages.md). We measured it with phpredis 5.3, on writes that applied and were answered `TIMEOUT`.
 

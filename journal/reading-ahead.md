@@ -21,7 +21,7 @@ Only the last was built.
 
 While a write to the client has made no progress for 10 ms, the connection reads its input ahead, into memory that it borrows like any other, and that it can do without. Nothing of that runs until its turn. The same pipeline is now answered whole in 0.5 s.
 
-The connection's own goroutine does the reading, so deadlines, evictions and shutdowns work as before. For that it must never be blocked in a write itself, so a gateway now hands even its own replies, such as `PONG` and `QUEUED`, to the goroutines that send the others. @@COST@@
+The connection's own goroutine does the reading, so deadlines, evictions and shutdowns work as before. For that it must never be blocked in a write itself, so a gateway now hands even its own replies, such as `PONG` and `QUEUED`, to the goroutines that send the others. That adds a handover between goroutines to each of those, whose cost we have not measured on a quiet machine.
 
 At 64 MiB, or when no memory is spare, the reading stops, and a slow client just catches up. If it then takes nothing for a second, it is deadlocked. The gateway drops what it has read ahead, and only counts requests from then on. Each gets `NOTAPPLIED`, so the client can finish writing, and learns exactly which commands ran. Hanging up at once would make libraries send the whole pipeline again. The connection then closes, since the dropped part may have begun or ended a transaction.
 

@@ -9,6 +9,9 @@ import (
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
+// endKeys is a quoted script that stands for the end of some keys' timers. They are guarded, so DEL cannot.
+const endKeys = `"for _, k in ipairs(KEYS) do local v = redis.call('CAS.GET', k)[1][2] if v > 0 then redis.call('CAS.DEL', k, v) end end"`
+
 // These tell the story of the Go example's TestAReusedOrderBuysOnlyWhatItHolds. An id can be used again once
 // its order's key has ended, which reuse brings about.
 const (
@@ -20,7 +23,7 @@ from box_office import BoxOffice
 office = BoxOffice(sys.argv[1], "{python}", 1, 2)
 one, two = office.seat(1, 1), office.seat(1, 2)
 def reuse(order, seats):
-    office.tutti.delete("order:{python}:" + order)
+    office.tutti.eval(` + endKeys + `, 1, "order:{python}:" + order)
     return office.hold(order, seats)
 pair = office.hold_best("ann", 2)
 office.release(pair)
@@ -42,7 +45,7 @@ import { BoxOffice } from "../../examples/javascript/box-office.js";
 const office = new BoxOffice(process.argv[1], "{javascript}", 1, 2);
 const [one, two] = [office.seat(1, 1), office.seat(1, 2)];
 async function reuse(order, seats) {
-  await office.tutti.del("order:{javascript}:" + order);
+  await office.tutti.eval(` + endKeys + `, 1, "order:{javascript}:" + order);
   return office.hold(order, seats);
 }
 const pair = await office.holdBest("ann", 2);
@@ -138,7 +141,7 @@ bob = office.hold("bob", [seat])
 assert not office.hold("cy", [seat]) and not office.hold_best("di", 1)
 office.release(bob)
 def end_orders():
-    send("DEL", *("order:{python}:" + order for order in ("ann", "bob", "cy", "di")))
+    send("EVAL", ` + endKeys + `, 4, *("order:{python}:" + order for order in ("ann", "bob", "cy", "di")))
 for ends_again in (False, True):
     end_orders()
     for command in sent:
@@ -168,7 +171,7 @@ const bob = await office.hold("bob", [seat]);
 assert(!(await office.hold("cy", [seat])) && !(await office.holdBest("di", 1)));
 await office.release(bob);
 tutti.sendCommand = send;
-const endOrders = () => tutti.del(["ann", "bob", "cy", "di"].map((order) => "order:{javascript}:" + order));
+const endOrders = () => tutti.eval(` + endKeys + `, 4, ["ann", "bob", "cy", "di"].map((order) => "order:{javascript}:" + order));
 for (const endsAgain of [false, true]) {
   await endOrders();
   for (const { name, args } of sent) {

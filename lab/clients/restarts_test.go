@@ -87,10 +87,11 @@ func throughRestarts(t testing.TB, restarts int, judge func(c *seriesClient, tal
 		}{{"plain", 1}, {"cluster", 1}, {"cluster", 3}} {
 			c := &seriesClient{name: fmt.Sprint(library.name, " ", way.kind, " at ", way.seeds), send: library.start(t, strings.Join(gateways[:way.seeds], ","), way.kind)}
 			c.refusedMap, clients = library.refusedMap(way.kind), append(clients, c)
-			running.Go(func() { _, c.refusal = c.send(ctx, "open", "-") })
 		}
 	}
-	running.Wait()
+	for _, c := range clients {
+		_, c.refusal = c.send(ctx, "open", "-")
+	}
 	busy, stop := context.WithCancel(ctx)
 	defer running.Wait()
 	defer stop()

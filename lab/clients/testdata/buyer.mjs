@@ -92,8 +92,8 @@ async function openNodeRedis({ name, careful }) {
 async function openGlide({ name }) {
   const { Batch, ClusterBatch, GlideClient, GlideClusterClient, Logger } = await import("@valkey/valkey-glide");
   Logger.init("off");
-  // The default of 250 ms is too short for a busy machine.
-  const options = { addresses, clientName: name, requestTimeout: 5000 };
+  // The defaults of 250 ms and 2 s are too short for a busy machine.
+  const options = { addresses, clientName: name, requestTimeout: 5000, advancedConfiguration: { connectionTimeout: 10000 } };
   const tutti = kind === "cluster" ? await GlideClusterClient.createClient(options) : await GlideClient.createClient(options);
   /** @type {(commands: string[][]) => Promise<unknown[] | null>} */
   const inBatch = (commands) => {

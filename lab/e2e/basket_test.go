@@ -48,7 +48,7 @@ func TestBasketsThroughAGatewayAndTheGoClient(t *testing.T) {
 			for _, reply := range replies {
 				value, err := reply.(*redis.Cmd).Result()
 				if err != nil && !errors.Is(err, redis.Nil) {
-					if value = err; !strings.HasPrefix(err.Error(), "ERR") && !strings.HasPrefix(err.Error(), "CROSSSLOT") {
+					if value = err; !strings.HasPrefix(err.Error(), "ERR") && !strings.HasPrefix(err.Error(), "CROSSSLOT") && !strings.HasPrefix(err.Error(), "GUARDED") {
 						return err
 					}
 				}
@@ -81,7 +81,8 @@ func TestBasketsThroughAGatewayAndTheGoClient(t *testing.T) {
 		CAS.DO @r IFVER @a 0 SET @a ann PX 600000 TAKE {@p} {@p}1 2 OF 6 PX 600000 => [1 
 		CAS.DO @r DEL @a => ERR a different request
 		CAS.DO @s TAKE {@p} {@p}2 2 IFVER @a 0 => [0 2]
-		CAS.DO @t DEL @a SET {@p}1 9 => ERR the key is a claim
+		CAS.DO @t IFEQ @a ann DEL @a SET {@p}1 9 => ERR the key is a claim
+		DEL @a @none => GUARDED
 		CAS.DO @u TAKE {@p} @claim 1 => CROSSSLOT
 		POOL.GET {@p} => [6 2 0]
 		ONCE {@p}r EVAL return(redis.call('POOL.TAKE',KEYS[1],KEYS[2]..redis.call('INCR',KEYS[2]),1)[2]) 2 {@p} {@p}n => 3

@@ -253,7 +253,7 @@ func TestStockClientsAreServedByTheHeirOfALeaderThatIsCutOff(t *testing.T) {
 }
 
 // The reply to a write is lost with its connection. The library sends the write again, as it would to Redis.
-func TestKnownW7ALibrarySendsAWriteAgainWhenItsConnectionBreaks(t *testing.T) {
+func TestLimitALibrarySendsAWriteAgainWhenItsConnectionBreaks(t *testing.T) {
 	t.Parallel()
 	path := newBrittlePath(t, startStubs(t, 1)[0].gateway(t))
 	path.fatal.Store(new(":4242\r\n"))
@@ -264,5 +264,5 @@ func TestKnownW7ALibrarySendsAWriteAgainWhenItsConnectionBreaks(t *testing.T) {
 	if count != 4242 {
 		err = fmt.Errorf("one INCRBY of 4242 gave %d", count)
 	}
-	knownbug.Expect(t, "W7", err)
+	knownbug.Limit(t, err)
 }

@@ -32,8 +32,8 @@ func TestAScriptCanForgeNoErrorThatRedisPyKnows(t *testing.T) {
 	}
 }
 
-func TestKnownW43IoredisSendsAWriteAfterItsOwnTimeout(t *testing.T) {
+func TestLimitIoredisSendsAWriteAfterItsOwnTimeout(t *testing.T) {
 	t.Parallel()
 	_, late := countThroughRestarts(t, ioredis, "impatient", "-")
-	knownbug.Expect(t, "W43", late)
+	knownbug.Limit(t, late)
 }

@@ -67,7 +67,7 @@ func TestWithItsListedSettingsNoLibrarySendsAWriteTwiceOrLate(t *testing.T) {
 }
 
 // The reply to a bare extension is lost. The hold is confirmed while the library connects again.
-func TestKnownL7ALateCopyOfAnExtensionPutsATimerOnASale(t *testing.T) {
+func TestLimitALateExtensionPutsATimerOnASaleThatIsNotGuarded(t *testing.T) {
 	t.Parallel()
 	gateway := startStubs(t, 1)[0].gateway(t)
 	ctx, path, other := devtest.Context(t), newBrittlePath(t, gateway), dialRaw(t, gateway)
@@ -83,7 +83,7 @@ func TestKnownL7ALateCopyOfAnExtensionPutsATimerOnASale(t *testing.T) {
 	if left := c.PTTL(ctx, "seat").Val(); c.Get(ctx, "seat").Val() == "sold" && left > 0 {
 		wrong = fmt.Errorf("the sale ends in %v", left)
 	}
-	knownbug.Expect(t, "L7", wrong)
+	knownbug.Limit(t, wrong)
 }
 
 // go-redis looks for these words anywhere in an error, and some errors quote what a fan may have typed.

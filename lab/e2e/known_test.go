@@ -16,7 +16,7 @@ import (
 )
 
 // The test plays a network that holds back a client's write, and its hang-up for longer still.
-func TestKnownW13AStockClientsOwnTimeoutIsFinal(t *testing.T) {
+func TestLimitAWriteAppliesAfterItsLibraryHasGivenUp(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
 	ctx := devtest.Context(t)
@@ -46,5 +46,5 @@ func TestKnownW13AStockClientsOwnTimeoutIsFinal(t *testing.T) {
 			failure = errors.New("a write applied after its client had given up, and had read that it had not")
 		}
 	}
-	knownbug.Expect(t, "W13", failure)
+	knownbug.Limit(t, failure)
 }

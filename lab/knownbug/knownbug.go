@@ -4,6 +4,8 @@
 //	go test -v -tags clients,long -run '^TestKnown' ./...
 //
 // reports them all. Trouble in setting the test up fails it as usual.
+//
+// A test whose name begins with TestLimit shows what happens beyond one of the assumptions in docs/guarantees.md.
 package knownbug
 
 import "testing"
@@ -15,4 +17,13 @@ func Expect(t testing.TB, bug string, failure error) {
 		t.Fatalf("%s no longer shows: make this an ordinary test, and take the bug out of the README", bug)
 	}
 	t.Logf("KNOWN BUG %s FAILED as expected: %v", bug, failure)
+}
+
+// Limit is Expect for a check that fails because the test has broken an assumption, or has asked for more than is promised.
+func Limit(t testing.TB, failure error) {
+	t.Helper()
+	if failure == nil {
+		t.Fatal("this limit no longer shows: make this an ordinary test, and widen the promise in docs/guarantees.md")
+	}
+	t.Logf("beyond the limit, as expected: %v", failure)
 }

@@ -22,7 +22,7 @@ func (s *story) goBack(n *node, syncs int) {
 	n.boot()
 }
 
-func TestKnownL23MostDisksGoBackAndAWriteIsLostInSilence(t *testing.T) {
+func TestLimitMostDisksGoBackAndAWriteIsLostInSilence(t *testing.T) {
 	t.Parallel()
 	var failure error
 	tell(t, calm(3, 3), func(s *story) {
@@ -40,10 +40,10 @@ func TestKnownL23MostDisksGoBackAndAWriteIsLostInSilence(t *testing.T) {
 			failure = errors.New("the ensemble serves, and the sold seat is free")
 		}
 	})
-	knownbug.Expect(t, "L23", failure)
+	knownbug.Limit(t, failure)
 }
 
-func TestKnownL14TwoEarlyDisksPassForNewWhileAFounderIsAway(t *testing.T) {
+func TestLimitTwoEarlyDisksPassForNewWhileAFounderIsAway(t *testing.T) {
 	t.Parallel()
 	var failure error
 	tell(t, calm(3, 3), func(s *story) {
@@ -57,7 +57,7 @@ func TestKnownL14TwoEarlyDisksPassForNewWhileAFounderIsAway(t *testing.T) {
 			failure = errors.New("the root goes on, though none of its peers has its decisions")
 		}
 	})
-	knownbug.Expect(t, "L14", failure)
+	knownbug.Limit(t, failure)
 }
 
 // The request has marked only one of the keys a and d when its home is lost. Nothing shows the operator that a part is missing.

@@ -9,7 +9,7 @@ import (
 )
 
 // The node is down for no time at all, so the hold may be only about a second late.
-func TestKnownL55ARebootLosesTheTimeForWhichTheDiskWasStalled(t *testing.T) {
+func TestLimitARebootLosesTheTimeForWhichTheDiskWasStalled(t *testing.T) {
 	t.Parallel()
 	var failure error
 	tell(t, calm(1, 1), func(s *story) {
@@ -25,5 +25,5 @@ func TestKnownL55ARebootLosesTheTimeForWhichTheDiskWasStalled(t *testing.T) {
 			failure = fmt.Errorf("the hold is there %v after its time", late)
 		}
 	})
-	knownbug.Expect(t, "L55", failure)
+	knownbug.Limit(t, failure)
 }

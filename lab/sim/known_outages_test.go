@@ -12,7 +12,7 @@ import (
 
 // Scripts that show what is still wrong when nodes stop or lag.
 
-func TestKnownL55AHoldEndsLateAfterAnOutage(t *testing.T) {
+func TestLimitAHoldEndsLateAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	var failure error
 	onStage(t, 3, 3, func(s *story, cast []*node) {
@@ -28,7 +28,7 @@ func TestKnownL55AHoldEndsLateAfterAnOutage(t *testing.T) {
 			failure = fmt.Errorf("the hold is there %v after its time", late)
 		}
 	})
-	knownbug.Expect(t, "L55", failure)
+	knownbug.Limit(t, failure)
 }
 
 func TestKnownL45FourPeersOfFiveDoNotServeAfterAPowerCut(t *testing.T) {

@@ -38,7 +38,7 @@ func TestOutvotedClocksGetNoSayFromALossUntilTheyAreRight(t *testing.T) {
 	})
 }
 
-func TestKnownL10OutvotedClocksPrevailAfterALossAndARestart(t *testing.T) {
+func TestLimitOutvotedClocksPrevailAfterALossAndARestart(t *testing.T) {
 	t.Parallel()
 	var failure error
 	tell(t, calm(7, 3), func(s *story) {
@@ -51,5 +51,5 @@ func TestKnownL10OutvotedClocksPrevailAfterALossAndARestart(t *testing.T) {
 			failure = errors.New("a second fan wins the seat")
 		}
 	})
-	knownbug.Expect(t, "L10", failure)
+	knownbug.Limit(t, failure)
 }

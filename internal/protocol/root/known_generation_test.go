@@ -8,7 +8,7 @@ import (
 )
 
 // The backup's cluster had clocks that were a week ahead. Those of the two restores are right.
-func TestKnownL9TwoRestoresOfOneBackupGetTheSameVersions(t *testing.T) {
+func TestLimitTwoRestoresOfOneBackupGetTheSameVersions(t *testing.T) {
 	const now, week = 1_800_000_001, 7 * 24 * 3600
 	first, _ := GenerationAfter(now+week, now)
 	var failure error
@@ -17,5 +17,5 @@ func TestKnownL9TwoRestoresOfOneBackupGetTheSameVersions(t *testing.T) {
 			failure = fmt.Errorf("restores that are %d s apart both get generation %d", later, first)
 		}
 	}
-	knownbug.Expect(t, "L9", failure)
+	knownbug.Limit(t, failure)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
-func TestKnownL13AValueThatChangesInMemoryIsServed(t *testing.T) {
+func TestLimitAValueThatChangesInMemoryIsServed(t *testing.T) {
 	var table Table
 	table.Apply(Entry{Key: []byte("seat"), Value: []byte("sold"), Version: 1})
 	stored, _ := table.Get([]byte("seat"))
@@ -17,7 +17,7 @@ func TestKnownL13AValueThatChangesInMemoryIsServed(t *testing.T) {
 	if read, found := table.Get([]byte("seat")); found && string(read.Value) != "sold" {
 		failure = fmt.Errorf("a read gives %q", read.Value)
 	}
-	knownbug.Expect(t, "L13", failure)
+	knownbug.Limit(t, failure)
 }
 
 // A backup holds a snapshot like this for as long as it reads.

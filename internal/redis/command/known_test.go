@@ -8,7 +8,7 @@ import (
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
-func TestKnownL4AHoldAcrossSlotsEndsInParts(t *testing.T) {
+func TestLimitAHoldAcrossSlotsEndsInParts(t *testing.T) {
 	l := newLeader(t)
 	s := l.upTo(basket.PrepareCommand, l.begin("CAS.DO r SET a held PX 1000 SET b held PX 1000", 1))
 	first := s.takeStep(0)
@@ -20,5 +20,5 @@ func TestKnownL4AHoldAcrossSlotsEndsInParts(t *testing.T) {
 	if seen := l.say("MGET a b"); seen != "held held" && seen != "_ _" {
 		failure = fmt.Errorf("MGET gives %s", seen)
 	}
-	knownbug.Expect(t, "L4", failure)
+	knownbug.Limit(t, failure)
 }

@@ -162,7 +162,7 @@ func (f *fleet) sellsOn(side []*node, seat string) (sold bool) {
 
 // The operator vouches at both steps that three machines are off, though they are selling beyond a cut. Freezing
 // them hides them from her too. Her side sees just what it would if they were destroyed.
-func TestKnownW1AnOperatorWhoVouchesFalselyTwiceSplitsTheCluster(t *testing.T) {
+func TestLimitAnOperatorWhoVouchesFalselyTwiceSplitsTheCluster(t *testing.T) {
 	f := start(t, 5, 16)
 	few, most := f.Nodes()[:2], f.Nodes()[2:]
 	f.Load.Stop()
@@ -187,5 +187,5 @@ func TestKnownW1AnOperatorWhoVouchesFalselyTwiceSplitsTheCluster(t *testing.T) {
 	if soldBeyond && f.sellsOn(few, "seat") {
 		failure = errors.New("each side has sold the seat")
 	}
-	knownbug.Expect(t, "W1", failure)
+	knownbug.Limit(t, failure)
 }

@@ -16,20 +16,8 @@ func (c *Core) Routes() *meta.Routes {
 			routes.Leaders = nil
 			break
 		}
-		h := c.peer(quorum.EnsembleID(i))
-		routes.Leaders[i].Adrift = h != nil && h.Route().Node == 0 && h.Members().Has(c.cfg.Self)
 	}
-	routes.Stranded = len(c.hosted) > 0
-	for _, h := range c.hosted {
-		routes.Stranded = routes.Stranded && h.Route().Node == 0
-	}
-	if last := c.lastRoutes; last == nil || last.State != routes.State || last.Stranded != routes.Stranded || !slices.Equal(last.Leaders, routes.Leaders) {
-		routes.Boots = make(map[quorum.NodeID]quorum.Boot)
-		for _, h := range c.hosted {
-			if leader := h.Route().Node; leader != 0 {
-				routes.Boots[leader] = c.env.Leases.Neighbour(leader).Boot
-			}
-		}
+	if last := c.lastRoutes; last == nil || last.State != routes.State || !slices.Equal(last.Leaders, routes.Leaders) {
 		c.lastRoutes = routes
 	}
 	c.routes.Store(c.lastRoutes)

@@ -39,10 +39,6 @@ type Routes struct {
 	// Leaders has an entry for each ensemble, and none is zero. It is empty until the
 	// ensembles exist.
 	Leaders []Route
-	// Stranded is set if the node has peers, and none of them can reach a leader or a majority.
-	Stranded bool
-	// Boots has that of each node that leads one of this node's peers, as of the last change of a route. It may be zero.
-	Boots map[quorum.NodeID]quorum.Boot
 }
 
 // Route names the node that leads an ensemble or, failing that, is next in succession.
@@ -51,6 +47,4 @@ type Route struct {
 	// Epoch is the number of the latest epoch known to have led, so that clients can tell
 	// the newer of two maps.
 	Epoch uint64
-	// Adrift is set if this node has a peer of the ensemble, which can reach neither a leader nor a majority. Node is then a guess.
-	Adrift bool
 }

@@ -5,7 +5,7 @@ import (
 )
 
 // Pass is what a client has shown, which decides whether it may use keys whose history has been broken by a
-// restore or a loss. The zero Pass is that of a client that has given no name, as no stock client does.
+// restore or a loss. The zero Pass names no cluster, and is for a node's own requests.
 type Pass struct {
 	// Named is set if the client has given the cluster's name. Generation is then the latest that the name covers.
 	Generation uint32

@@ -28,8 +28,8 @@ func TestANodeServesNoKeyWithoutAGreeting(t *testing.T) {
 		}
 	}
 	pipeline := f.connect()
-	pipeline.send("GET a", "MGET a", "CAS.GET a", "PING", "INFO server")
-	pipeline.expect("NOTGATEWAY...", "NOTGATEWAY...", "NOTGATEWAY...", "PONG", "# Server...")
+	pipeline.send("GET a", "MGET a", "CAS.GET a", "PING", "INFO cluster")
+	pipeline.expect("NOTGATEWAY...", "NOTGATEWAY...", "NOTGATEWAY...", "PONG", "# Cluster\r\ncluster_enabled:0...")
 }
 
 // One node's answer would pass for the cluster's.

@@ -74,7 +74,7 @@ func queuedScripts(s *story) {
 			c.Write(encode([]string{"COMMAND"}, []string{"GET", "k"}))
 			time.Sleep(d(5))
 		}
-		b := encode([]string{"TUTTI.EXEC", "", "2", "ECHO", strings.Repeat("x", 8<<20), "4", "EVAL_RO", "return 1", "1", "k"})
+		b := encode([]string{"TUTTI.EXEC", "2", "ECHO", strings.Repeat("x", 8<<20), "4", "EVAL_RO", "return 1", "1", "k"})
 		c.SetDeadline(time.Now().Add(8 * time.Second))
 		for range 300 {
 			c.Write(b)

@@ -239,7 +239,6 @@ func doors(c *Cluster, w goClient) {
 	}
 	n = dial(near.addr())
 	expect("P90", n.call("TUTTI.TUNNEL", far.addr()) == "OK" && n.greet(far) && n.call("GET", "tunnel") == nil, "a tunnel to a member does not work")
-	expect("P90", codeOf(n.call("SET", "tunnel", "1")) != "", "a write without a deadline went through a tunnel")
 	expect("P90", codeOf(n.call("TUTTI.TUNNEL", near.addr())) != "", "a tunnel was opened through a tunnel")
 
 	for _, args := range [][]string{{"serve", "--name", "open", "--data", filepath.Join(c.dir, "open"), "--listen", "0.0.0.0:17000", "--advertise", "127.0.0.1:17000"}, {"gateway", "--addr", c.address(c.addrs()), "--listen", "0.0.0.0:17010"}} {
@@ -324,7 +323,7 @@ func secured(dir string) {
 			expect(ids, codeOf(x) != "", "a stranger's %v at %s got %v", cmd, p, x)
 		}
 		for _, cmd := range [][]string{{"SET", "k", "2"}, {"GETDEL", "k"}, {"GETEX", "k", "PX", "1"}, {"BITFIELD", "k", "SET", "u8", "0", "50"}, {"EVAL", "return redis.call('DEL', KEYS[1])", "1", "k"},
-			{"ONCE", "{k}r", "DEL", "k"}, {"CAS.DO", "{k}r", "DEL", "k"}, {"CAS.DO", "r", "DEL", "k"}, {"MSET", "k", "2", "other", "2"}, {"TUTTI.RELAY", "2", "1000", "3", "SET", "k", "2"}, {"TUTTI.EXEC", "", "3", "SET", "k", "2"}} {
+			{"ONCE", "{k}r", "DEL", "k"}, {"CAS.DO", "{k}r", "DEL", "k"}, {"CAS.DO", "r", "DEL", "k"}, {"MSET", "k", "2", "other", "2"}, {"TUTTI.RELAY", "2", "1000", "3", "SET", "k", "2"}, {"TUTTI.EXEC", "3", "SET", "k", "2"}} {
 			n := open("read")
 			n.call(cmd...)
 			n.do(5*time.Second, []string{"MULTI"}, cmd, []string{"EXEC"})

@@ -12,8 +12,6 @@ var lookupBugs = []mutant{
 		[]edit{{"protocol/table", "!latest(now, h.Reach()).Reaches(t.Due())", "!h.Reach().Reaches(t.Due())"}}},
 	{"lookup-in-closed-ensemble", "a closed ensemble answers lookups",
 		[]edit{{"protocol/core", "if h.refusal(&pass) == kv.Done {", "if true {"}}},
-	{"hang-up-before-lookup", "a sender is not asked again although a lookup has been answered since",
-		[]edit{{"protocol/ensemble", "l.lastArrival = max(l.lastArrival, arrived)", ""}}},
 	{"lookup-before-own-write", "a read is looked up before an earlier write of its pipeline",
 		[]edit{{"redis/resp", "awaited.add(p.slot)", ""}}},
 	{"lookup-before-unsent-write", "a read is looked up before a write of its pipeline that has yet to be submitted",

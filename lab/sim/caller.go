@@ -170,7 +170,7 @@ func (c *caller) send(op *commandOp, deadline time.Duration, done func(kv.Outcom
 			if op.of != nil {
 				w.market.noteRenewal(op.call.Args, op.of.excusedUntil())
 			}
-			w.tx.MayPass, w.tx.Arrived, w.tx.Pass = w.chance(0.5), sent, pass
+			w.tx.MayPass, w.tx.Pass = w.chance(0.5), pass
 			if n.core.Read(id, &w.tx, op) {
 				answer(kv.Done, 0)
 			} else {

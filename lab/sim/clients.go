@@ -58,10 +58,6 @@ type request struct {
 	mayPass bool
 	// looksUp is set if a plain read is tried as a kv.Lookup first.
 	looksUp bool
-	// hangsUp is set if it comes from a stock client, which sends no deadline and times out by
-	// hanging up. It then waits lockWait between its socket's being asked and its submission.
-	hangsUp  bool
-	lockWait time.Duration
 	// submission is what the node is handed.
 	submission *kv.Request
 	// keepsTimers makes a write leave the keys' timers as they are, as KEEPTTL does.
@@ -265,9 +261,6 @@ func (w *world) shop() {
 		if w.chance(0.4) {
 			timeout = w.leases(pick(w.rand, 0.02, 0.2, 1))
 		}
-		if timeout != 0 && r.id%3 == 0 {
-			r.hangsUp, r.lockWait = true, w.upTo(2*timeout)
-		}
 		delay := w.upTo(w.latency)
 		if w.chance(w.straggling) {
 			delay = w.upTo(w.lease)
@@ -323,7 +316,6 @@ func (w *world) watchEnd(hold *request) {
 
 // send starts a request on its way. With a timeout, it is what the Go client would send: the
 // client stops waiting when the node's clock has passed the deadline, and takes that as final.
-// A client that hangs up takes that as final instead, from when the hang-up reaches the node.
 func (w *world) send(r *request, delay, timeout time.Duration) {
 	n, l := r.node, w.ledger(r.ensemble)
 	l.requests, w.pending = append(l.requests, r), append(w.pending, r)
@@ -339,15 +331,13 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 		w.reply(r, outcome, timeout != 0)
 	}}
 	r.submission = req
-	if r.hangsUp {
-		req.Sender = &kv.Sender{HungUp: func() bool { return r.ended != 0 }}
-		w.after(timeout, func() {
-			w.finish(r, kv.Unknown)
-			w.settleDoubt(r)
-		})
-	} else if timeout != 0 {
+	if timeout != 0 {
 		req.StartBy, req.Incarnation = n.clock.Now().Add(timeout), n.bootID
-		w.after(timeout*1000/(1000-maxDrift)+time.Microsecond, func() { w.finish(r, kv.Unknown) })
+		w.after(timeout*1000/(1000-maxDrift)+time.Microsecond, func() {
+			if w.finish(r, kv.Unknown); r.id%3 == 0 {
+				w.settleDoubt(r)
+			}
+		})
 	}
 	lag, lost := w.carry(r.link, requestsLost)
 	if lost {
@@ -358,16 +348,11 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 	sent := n.clock.Now()
 	n.later(delay+lag, func() {
 		w.tx.MayPass = r.mayPass
-		w.tx.Arrived = sent
 		w.tx.Pass = req.Pass
 		if r.lookUp(req.Pass, sent) || r.action != set && r.action != readBack && n.core.Read(r.ensemble, &w.tx, r) {
 			w.reach("read on the fast path")
 			w.checkRead(r)
 			w.reply(r, kv.Done, timeout != 0)
-		} else if r.hangsUp {
-			req.Arrived = n.clock.Now()
-			req.Sender.Connected(n.clock.Now())
-			n.later(r.lockWait, func() { n.takeOn(r.ensemble, req) })
 		} else {
 			n.takeOn(r.ensemble, req)
 		}
@@ -376,7 +361,7 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 
 var outcomeNames = [...]string{kv.Done: "done", kv.Moved: "moved", kv.Electing: "electing", kv.Overloaded: "overloaded",
 	kv.Late: "late", kv.NoQuorum: "no quorum", kv.Full: "full", kv.OverBudget: "over budget", kv.Undecided: "undecided", kv.TooLarge: "too large",
-	kv.HungUp: "hung up", kv.Closed: "closed", kv.Renamed: "renamed", kv.Unknown: "unknown"}
+	kv.Closed: "closed", kv.Renamed: "renamed", kv.Unknown: "unknown"}
 
 // finish gives a client its answer, unless it has stopped waiting.
 func (w *world) finish(r *request, outcome kv.Outcome) {

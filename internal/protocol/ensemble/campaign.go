@@ -414,7 +414,6 @@ func (c *campaign) win(chosen Mark) {
 	p.campaign = nil
 	p.endRepair()
 	p.setMark(Mark{c.epoch, max(chosen.Seq, table.FirstSeq(p.View.Generation))}, c.clockOf(chosen))
-	p.erased.inherit(chosen, p.Mark)
 	p.lead = newLeadership(p, c)
 	p.lead.underNewView()
 }

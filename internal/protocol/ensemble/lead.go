@@ -22,9 +22,6 @@ type leadership struct {
 	// leasedUntil is a time until which the lease is known to hold under this view. A grant's
 	// end never falls, so only a change of view can make it wrong.
 	leasedUntil mono.Time
-	// lastArrival is a time by which every request that the ensemble has run had arrived, whether
-	// this leader ran it or an earlier one.
-	lastArrival mono.Time
 	unversioned
 	marks  *markedKeys
 	expiry expiring
@@ -140,7 +137,7 @@ type unversioned struct {
 }
 
 func newLeadership(p *Peer, c *campaign) *leadership {
-	l := &leadership{peer: p, epoch: c.epoch, unversioned: unversioned{erasures: p.erased.all()}, worriedAt: p.env.Now}
+	l := &leadership{peer: p, epoch: c.epoch, unversioned: unversioned{erasures: new(table.Erasures)}, worriedAt: p.env.Now}
 	l.inherited, l.followers = c.inherited, l.nearFollowers[:0]
 	for id, b := range c.ballots {
 		l.promisers.note(id, b.mark, b.proven)
@@ -157,7 +154,10 @@ func newLeadership(p *Peer, c *campaign) *leadership {
 	if c.inherited && !p.env.Health.Fit {
 		l.standInSince = p.env.Now
 	}
-	l.lastArrival, l.lastErasure, l.lastResize = p.env.Now, p.Mark.Seq, p.Mark.Seq
+	l.lastErasure, l.lastResize = p.Mark.Seq, p.Mark.Seq
+	for i := range l.erasures {
+		l.erasures[i] = p.Mark.Seq // Any earlier write may have deleted any key.
+	}
 	// A boot that promised before the confirmations cannot have helped a later epoch and
 	// forgotten it, so the seal may prove it.
 	for _, id := range p.members {
@@ -276,7 +276,6 @@ func (l *leadership) replicate(changes []table.Entry) {
 	p.draftAlong(changes...)
 	m.Write.Make(&p.Keys, changes)
 	m.save(p, p.Clock)
-	p.erased.upTo = p.Mark
 	if watched {
 		l.feed.Applied(&p.Keys, horizonBefore, l.expiry.horizon, env.Now)
 	}

@@ -46,7 +46,6 @@ func (f Finder) Find(lookup *table.Lookup, arrived mono.Time) {
 		warrant.Erasures = l.erasures
 	}
 	p.Keys.Find(lookup, warrant)
-	l.lastArrival = max(l.lastArrival, arrived)
 	p.reads++
 }
 

@@ -56,7 +56,6 @@ type Peer struct {
 	sealer sealer
 	absence
 	Watchdog Watchdog
-	erased   erased
 	Durable
 
 	underView

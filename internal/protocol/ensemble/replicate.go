@@ -170,7 +170,6 @@ func (m *WriteMessage) applyTo(p *Peer, clock elapsed.Clock) {
 	}
 	// Only a leader lends its keys to anybody beyond the call in hand.
 	p.Keys.ApplyWrite(&m.Write)
-	p.erased.follow(m)
 	m.save(p, clock)
 }
 

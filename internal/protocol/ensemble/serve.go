@@ -1,7 +1,6 @@
 package ensemble
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -56,14 +55,6 @@ func (w waiter) deadline() mono.Time {
 	return w.expires
 }
 
-// passable returns until when reads may pass the request's write.
-func (w waiter) passable() mono.Time {
-	if w.Sender != nil {
-		return 0
-	}
-	return w.deadline()
-}
-
 // Read runs an op and reports whether that settled it: this peer has a lease, and the op
 // changed nothing and saw only committed writes. The times must have been read after the
 // caller excluded other calls, so that reading the keys and checking the lease are one instant.
@@ -87,7 +78,6 @@ func (p *Peer) Read(at Instant, tx *kv.Txn, op kv.Op) bool {
 	if m := p.lead.marks; m != nil && !m.holdsBack(&tx.Pass) {
 		m.queue.Note(tx)
 	}
-	p.lead.lastArrival = now
 	p.reads++
 	return true
 }
@@ -193,7 +183,7 @@ func (q *queue) start(w waiter) bool {
 			l.expiry.promptUntil = env.Now.Add(promptFor)
 		}
 		env.tracing = w.Trace != nil
-		l.write(changes, w.passable())
+		l.write(changes, w.deadline())
 		if l.marks != nil || tx.MadeRecords() && p.Keys.Records().Marked > 0 {
 			l.noteMarks(changes)
 		}
@@ -212,7 +202,6 @@ func (q *queue) start(w waiter) bool {
 	if tx.HandlesTicket() {
 		l.noteTicket(tx)
 	}
-	l.lastArrival = max(l.lastArrival, cmp.Or(w.Arrived, env.Now))
 	if w.seq <= l.committed {
 		q.finish(w, kv.Done, 0)
 	} else {
@@ -233,8 +222,6 @@ func (l *leadership) admit(w waiter, tx *kv.Txn) kv.Outcome {
 		return kv.Late
 	case w.StartBy != 0 && w.Incarnation != env.Boot:
 		return kv.Late
-	case w.Sender != nil && !l.senderWaits(w.Sender):
-		return kv.HungUp
 	case sizeOf(changes) > table.MaxWriteBytes && tx.Urgency() != kv.Settling:
 		return kv.TooLarge
 	case env.WaitingBytes >= maxWaitingBytes || p.Mark.Seq-l.committed >= maxUncommitted:
@@ -249,20 +236,6 @@ func (l *leadership) admit(w waiter, tx *kv.Txn) kv.Outcome {
 		return refusal
 	}
 	return budgeting{l, &w.Pass}.admit(tx)
-}
-
-// senderTrust is how long a sender that was seen connected is taken to be so, if nothing has
-// happened that would make a mistake visible.
-const senderTrust = time.Millisecond
-
-// senderWaits reports whether a write may start as far as its sender is concerned. If the sender
-// was connected after every request that has run had arrived, then none of those followed its
-// hang-up, and any that does will see this write. That is the usual case, since connections are
-// asked just before they submit. Otherwise the connection is asked again, with readers excluded.
-func (l *leadership) senderWaits(sender *kv.Sender) bool {
-	p := l.peer
-	since := max(l.lastArrival, p.env.Now.Add(-senderTrust))
-	return sender.SeenAfter(since) || sender.Connected(p.env.Clock())
 }
 
 const entryOverhead = 16

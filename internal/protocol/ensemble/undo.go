@@ -13,7 +13,6 @@ import (
 //
 // A read may pass a write only while the write's client cannot have been told of a timeout. From
 // then on it must wait, or it could show a timed-out write absent that a later read shows present.
-// A client that sends no deadline may time out at any moment, and give no sign, so no read passes its writes.
 type undo struct {
 	replaced []table.Entry // oldest first; a key that was absent has version zero
 	writes   []undoWrite

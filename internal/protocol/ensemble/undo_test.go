@@ -53,7 +53,7 @@ func TestAStampWaitsForTheDeleteThatItNames(t *testing.T) {
 	*erasures.Of(key) = 7
 	var tx kv.Txn
 	tx.Begin(kv.Basis{Keys: new(table.Table), Erasures: erasures, Replaced: []table.Entry{{Key: key}, {Key: key, Version: 6}}})
-	if tx.Stamp(key); tx.Depends() != 7 {
+	if tx.ValueStamp(key); tx.Depends() != 7 {
 		t.Errorf("the stamp depends on %d", tx.Depends())
 	}
 }

@@ -130,11 +130,11 @@ func TestARestoredHoldHasItsTimeLeftAndEndsWhole(t *testing.T) {
 	}
 }
 
-func TestWatchingAnEndedKey(t *testing.T) {
+func TestTheStampOfAnEndedKey(t *testing.T) {
 	key := []byte("seat")
 	b := newBasis(table.Entry{Key: key, Version: 10, Expiry: table.Date(1000)})
 	stamp := func() (s table.Seq) {
-		run(&b, func(tx *Txn) { s = tx.Stamp(key) })
+		run(&b, func(tx *Txn) { s = tx.ValueStamp(key) })
 		return s
 	}
 	b.Now.Wall = 1000

@@ -123,7 +123,7 @@ func (p *pool) expect(capacity int64) {
 	}
 }
 
-// stamp is Txn.Stamp for a pool or a claim that is present. A pool's version ignores releases, confirms and ends, but a watch must not.
+// stamp is Txn.stamp for a pool or a claim. A pool's version ignores releases, confirms and ends, but this must not.
 func (ps Pools) stamp(shown table.Entry) table.Seq {
 	stored, _ := ps.load(shown.Key)
 	if stored = stored.Unmarked(); !stored.IsPool() {

@@ -30,8 +30,6 @@ const (
 	Overloaded
 	// Late means that the request's deadline passed, or that it sat out a pause of this node.
 	Late
-	// HungUp means that the write's sender closed its connection before the write started.
-	HungUp
 	// NoQuorum means that too few of the ensemble's peers can be reached.
 	NoQuorum
 	// Full means that the write would grow a store that has no room.
@@ -63,10 +61,6 @@ type Request struct {
 	// Incarnation is the run of a node whose clock StartBy is on. Every run's clock starts afresh,
 	// so for any other the deadline counts as passed.
 	Incarnation quorum.Boot
-	// Sender, unless nil, is the connection whose hang-up calls the write off.
-	Sender *Sender
-	// Arrived, unless zero, is a time by which the request had reached this node.
-	Arrived mono.Time
 	// Waited is taken off the time for which the request may wait, having been spent elsewhere on this node.
 	Waited time.Duration
 	// More, on the last request of a submission, says that another submission will follow at once,

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -68,9 +67,6 @@ type Txn struct {
 	// MayPass lets the op take effect before writes that are under way. It is for a caller who
 	// has no request outstanding on the same keys, and Begin leaves it alone.
 	MayPass bool
-	// Arrived, unless zero, is a time by which the op's request had reached this node. Begin
-	// leaves it alone too.
-	Arrived mono.Time
 	// Pass is that of the op's client, and outlasts Begin as well.
 	Pass Pass
 	// Hints spares hashing the keys that it has again, and outlasts Begin too. They must be from the table's Hasher.
@@ -201,11 +197,7 @@ func (tx *Txn) advance() {
 	tx.advances = true
 }
 
-// Stamp returns a number that differs between two transactions if the key was written
-// between them, even if it is absent in both. For an absent key it may also differ needlessly.
-func (tx *Txn) Stamp(key []byte) table.Seq { return tx.stamp(key, nil) }
-
-// stamp is Stamp. The key's line, unless nil, leaves out checks, and the deletes of other keys.
+// stamp is ValueStamp for a key without a value, and may differ needlessly. The key's line, unless nil, leaves out checks, and the deletes of other keys.
 func (tx *Txn) stamp(key []byte, l *line) table.Seq {
 	if e, ok := tx.Get(key); e.Kind == table.Pooled {
 		return Pools{tx}.stamp(e)
@@ -213,7 +205,7 @@ func (tx *Txn) stamp(key []byte, l *line) table.Seq {
 		return e.Version
 	}
 	// A key that has ended is deleted now, or the sweep that deletes it would change its stamp.
-	const absent = absentStamp
+	const absent = 1 << 63
 	if e, stored := tx.basis.get(key, table.HashAmong(tx.Hints, key)); stored && tx.find(key) < 0 {
 		if e.Expiry != 0 {
 			tx.change(table.Entry{Key: key})

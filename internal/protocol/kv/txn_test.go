@@ -39,7 +39,7 @@ func TestTransactionsMatchAMap(t *testing.T) {
 		stamps := func() (all [keys]table.Seq) {
 			for n := range all {
 				tx.Begin(b)
-				if all[n] = tx.Stamp(nameOf(n)); tx.Depends() < written[n] || tx.Depends() >= b.Next {
+				if all[n] = tx.ValueStamp(nameOf(n)); tx.Depends() < written[n] || tx.Depends() >= b.Next {
 					t.Fatalf("key %d was written at %d, but a read depends on %d", n, written[n], tx.Depends())
 				}
 			}

@@ -100,17 +100,6 @@ func (w *Write) all() iter.Seq2[int, record] {
 	}
 }
 
-// Deleted yields the keys that the write deletes.
-func (w *Write) Deleted() iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for _, r := range w.all() {
-			if r.version() == 0 && !yield(r.key()) {
-				return
-			}
-		}
-	}
-}
-
 // Changes decodes the write. The result points into its records.
 func (w *Write) Changes() (changes []Entry) {
 	for i, r := range w.all() {

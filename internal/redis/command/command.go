@@ -127,8 +127,6 @@ var All = []*Spec{
 	{"pool.set", 3, writes, oneKey, poolSet},
 	{"pool.take", -4, writes, twoKeys, poolTake},
 
-	{"tutti.stamp", -2, reads, allKeys, stamp},
-
 	{basket.OpenCommand, 3, reads, oneKey, open},
 	{basket.KeepCommand, 3, reads, oneKey, atHome(participant.Keep)},
 	{basket.CloseCommand, 3, reads, oneKey, atHome(participant.Close)},

@@ -56,18 +56,8 @@ func (c *Call) writesWithoutDeleting() bool {
 	return false
 }
 
-// AddTo notes the watched keys.
-func (w *Watch) AddTo(uses *admission.Footprint) {
-	for _, key := range w.keys {
-		uses.Add(admission.Reads, key)
-	}
-}
-
-// AddTo notes all that the transaction watches, reads and writes.
+// AddTo notes all that the transaction reads and writes.
 func (t *Transaction) AddTo(uses *admission.Footprint) {
-	for _, w := range t.Watches {
-		w.AddTo(uses)
-	}
 	for i := range t.Calls {
 		t.Calls[i].AddTo(uses)
 	}

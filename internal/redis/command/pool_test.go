@@ -139,14 +139,3 @@ func BenchmarkTake(b *testing.B) {
 		})
 	}
 }
-
-func TestAWatchOfAPoolSeesEveryChangeOfItsSums(t *testing.T) {
-	l := newLeader(t)
-	l.say("POOL.SET p 9")
-	for _, change := range []string{"GET p", "POOL.TAKE p a 1 PX 5", "PERSIST a", "SET a 1 IFEQ 1 PX 5", "wait 1s"} {
-		before := l.say("TUTTI.STAMP p")
-		if l.expect(change); (l.say("TUTTI.STAMP p") == before) != (change == "GET p") {
-			t.Errorf("the stamp is wrong after %s", change)
-		}
-	}
-}

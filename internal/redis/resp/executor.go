@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -69,9 +70,11 @@ type local struct {
 	// likelyReply is what the reply of a request that is about to be submitted held in its trial run,
 	// apart from its own loan.
 	likelyReply int
-	grouped     bool // by TUTTI.GROUP
-	brevity     brevity
-	warming     warming
+	// arrived is a time by which the input in hand had reached this node.
+	arrived mono.Time
+	grouped bool // by TUTTI.GROUP
+	brevity brevity
+	warming warming
 	reader
 	submitter
 }
@@ -84,7 +87,7 @@ func newLocal(c *conn, id uint64) *local {
 
 func (l *local) noteInput() {
 	l.catchUp()
-	l.tx.Arrived = l.conn.server.Backend.Now()
+	l.arrived = l.conn.server.Backend.Now()
 }
 
 func (l *local) slim() {

@@ -57,7 +57,7 @@ func (l *local) prepare(a *lookahead) {
 		}
 	}
 	if len(a.lookups) > 0 {
-		backend.LookUp(a.lookups, l.tx.Pass, l.tx.Arrived)
+		backend.LookUp(a.lookups, l.tx.Pass, l.arrived)
 	}
 	backend.Prefetch(a.hints)
 }

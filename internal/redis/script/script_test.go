@@ -235,7 +235,7 @@ func TestWhatDiffersFromRedis(t *testing.T) {
 	s.expect(t, "return redis.call('time')", "*2 $10 1800000000 $2 42")
 	s.expect(t, "return redis.call('get', 'elsewhere')", "-ERR Script attempted to access keys that do not hash...")
 	s.expect(t, `return redis.call('get', '\0tutti\0horizon')`, "-ERR Tutti keeps...")
-	s.expect(t, "return redis.call('tutti.stamp', KEYS[1])", "-ERR Unknown Redis command...")
+	s.expect(t, "return redis.call('tutti.look', KEYS[1])", "-ERR Unknown Redis command...")
 	s.expect(t, "#!lua flags=no-writes\nreturn redis.call('del', KEYS[1])", "-ERR Write commands are not allowed...user_script:2")
 	s.readOnly = true
 	s.expect(t, "return redis.call('get', KEYS[1])", "$1 x")

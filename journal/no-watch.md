@@ -28,4 +28,4 @@ What remains is an assumption: a program that ignores `NOWATCH` and then sends i
 
 ## What went with it
 
-The declaration and the sniffing of handshakes, the user's suffix, the gateway's flag, the stamps that a gateway kept for its callers, the rule that turned refusals of `EXEC` into null, and the second that a shutdown waited for open watches.
+The declaration and the sniffing of handshakes, the user's suffix, the gateway's flag, the stamps that a gateway kept for its callers, the rule that turned refusals of `EXEC` into null, and the second that a shutdown waited for open watches. Followers also no longer date every delete, which they did so that a watch of an absent key could outlive a leader. A read across slots that meets a new leader may now look once more.

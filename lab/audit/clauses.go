@@ -73,7 +73,7 @@ func savedReplies(s *story) {
 		c.says("ERR", "ONCE %sr4 KEEP %d INCR %[1]s", k, 24*anHour+1)
 		c.says("ERR", "CAS.DO %sr4 %s", k, strings.Repeat("DEL "+k+" ", 1025))
 		c.ids = "P120"
-		c.says("ERR", "FLUSHALL")
+		c.says("ERR", "%s", map[bool]string{true: "FLUSHALL", false: "TUTTI.FLUSH 0"}[p == s.gates[0]])
 		c.says("3", "GET %s", k)
 	}
 	dialogue{s.nodes[0], "P113"}.says("CROSSSLOT", "CAS.DO r SET a 1 SET b 1")

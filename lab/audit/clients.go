@@ -7,6 +7,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha1"
 	"crypto/tls"
@@ -210,9 +211,10 @@ func (o *Op) record(g *Group, from int64, patience time.Duration) {
 
 type respErr string
 
+// code gives ERR for both forms of that word.
 func (e respErr) code() string {
 	code, _, _ := strings.Cut(string(e), " ")
-	return code
+	return cmp.Or(map[string]string{"REFUSED": "ERR"}[code], code)
 }
 func codeOf(x any) string { e, _ := x.(respErr); return e.code() }
 

@@ -23,7 +23,8 @@ func (s *story) replay() {
 	all := slices.Collect(maps.Keys(records))
 	var refused atomic.Bool
 	parallel(len(all), 20, func(i int) {
-		if !refused.Load() && !s.sellBasket(at(g, 20*time.Second), all[i:i+1], records[all[i]]) {
+		// A sale that has survived is guarded, and needs no replay.
+		if !refused.Load() && ask(20*time.Second, g, "GET", all[i]) != records[all[i]] && !s.sellBasket(at(g, 20*time.Second), all[i:i+1], records[all[i]]) {
 			refused.Store(true)
 		}
 	})

@@ -15,6 +15,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [three-packages](three-packages.md) | splitting `kv` into the table, transactions and marks; why two caps on size were removed |
 | [prefer-and-rebalance](prefer-and-rebalance.md) | two commands that could undo each other; a fence that goes by what a command changes |
 | [logbook](logbook.md) | a hold could end early on a clone of its machine; why only the machine's memory can tell |
+| [planned-stop](planned-stop.md) | speaking to no older process; why a forgotten node is harmless; samples with baskets at every step |
 
 | The protocol | |
 |---|---|
@@ -213,7 +214,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S47 and S48](fence-held-by-stuck-writes.md) | writes that could not be sent held up healthy slots |
 | [R71](forwarding-regressions.md) | requests that a redirect had served, and forwarding did not |
 | [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
-| [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |
+| [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk |
 | [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (open only beside 0.3.0) |
 | [S55](s55-new-pools-starve-subscribers.md) | baskets that made pools starved subscribers |
 | [S60](s60-logins-that-are-always-late.md) | a gateway's queue of logins never recovered |
@@ -318,7 +319,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [T16](t16-a-freeze-outlasts-its-deadline.md) | a test of the box office failed on slower machines |
 | [T19](t19-ballast-of-an-emptied-store.md) | an emptied store kept ballast that it could never use |
 | [T20](t20-a-read-forwarded-across-a-cut.md) | a test took a forwarded read for a false majority |
-| [L36](l36-a-paused-node-of-02.md) | the upgrade from 0.2 overlooks a paused node (open) |
+| [L36](l36-a-paused-node-of-02.md) | the upgrade from 0.2 overlooks a paused node |
 | [R72](r72-watches-of-absent-keys.md) | a gateway's watch of an absent key ended with its leader (open in part) |
 | [FLUSHALL](flushall-in-an-outage.md) | it said that it might have deleted keys, though it had not begun |
 | [T17](three-mistakes-of-the-simulator.md) | two seeds and a script that failed by the simulator's own fault |

@@ -12,16 +12,24 @@ import (
 )
 
 // NewConverter returns what a store needs to open the data of an earlier release. Nothing is changed
-// unless permit, which is shown the metadata, returns nil.
-func NewConverter(permit func(*meta.State) error) store.Converter { return &converter{permit: permit} }
+// unless permit, which is shown the metadata and how much memory the keys need, returns nil.
+func NewConverter(permit func(_ *meta.State, memory int64) error) store.Converter {
+	return &converter{permit: permit}
+}
 
 type converter struct {
 	core.OldImage
-	permit func(*meta.State) error
+	permit func(*meta.State, int64) error
 }
 
 func (c *converter) Converted(save func(partition int, record []byte)) (store.Source, error) {
-	return c.OldImage.Converted(diskFunc(save), c.permit)
+	memory, _ := c.Needs()
+	return c.OldImage.Converted(diskFunc(save), func(state *meta.State) error { return c.permit(state, memory) })
+}
+
+func (c *converter) MayGrowTo() int64 {
+	_, disk := c.Needs()
+	return disk
 }
 
 type diskFunc func(partition int, record []byte)

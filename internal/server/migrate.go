@@ -7,8 +7,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/store"
 )
 
 // A directory of a release before 0.5 becomes this one's in one step, which is the saving of its stamp. Until then that
@@ -31,8 +34,26 @@ func (s *server) migration() func(*meta.State) error {
 		if err := s.checkOlderReleaseHasStopped(state); err != nil {
 			return err
 		}
-		return s.shutOutOlderReleases()
+		// Like a commit, this waits for room.
+		for warned := false; ; warned = true {
+			err := s.store.WriteBeside(s.shutOutOlderReleases)
+			if !errors.Is(err, store.ErrNoRoom) || !wait.For(s.ctx, askUnansweredEvery) {
+				return err
+			}
+			if !warned {
+				s.Log.Warn("the disk has no room at all; free some, and the node will go on by itself", "dir", s.Data, "err", err)
+			}
+		}
 	}
+}
+
+// permitConversion comes before a store of release 0.1 or 0.2 is converted. Those reserved no room for the confirms of holds.
+func (s *server) permitConversion(state *meta.State, memory int64) error {
+	if s.MemoryLimit != 0 && core.Overfills(memory, s.MemoryLimit) {
+		return fmt.Errorf("the keys take %[1]d MiB in this release, which reserves room for the confirms of holds, and so confirms would be refused. "+
+			"Data directory %[2]s has not been upgraded. Start again with --memory-limit %[1]dMiB or more, or run the earlier release, which still can", memory>>20+1, s.Data)
+	}
+	return s.checkOlderReleaseHasStopped(state)
 }
 
 func (s *server) shutOutOlderReleases() error {

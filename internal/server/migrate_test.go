@@ -57,3 +57,10 @@ func TestOnlyAnOlderNodeOfTheSameClusterHoldsAMigrationUp(t *testing.T) {
 	wantError(t, err, "still runs a release before 0.5")
 	must(t, check(2))
 }
+
+func TestAStoreIsNotConvertedWithoutMemoryForItsConfirms(t *testing.T) {
+	state, _ := new(meta.State).Merge(meta.Delta{To: 1, Records: []meta.Record{&meta.Node{Revision: 1, ID: 1}}})
+	s := &server{Config: Config{MemoryLimit: 256 << 20}, ctx: t.Context(), self: meta.Node{ID: 1}}
+	must(t, s.permitConversion(state, 260<<20)) // A cluster that is only full still confirms.
+	wantError(t, s.permitConversion(state, 400<<20), "--memory-limit 401MiB")
+}

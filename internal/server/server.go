@@ -205,7 +205,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	defer s.listeners.close()
 	disk := store.Options{Log: cfg.Log, KeepFree: cfg.DiskReserve, Check: func() error { return s.dir.check(s.self.ID) },
-		Convert: node.NewConverter(s.checkOlderReleaseHasStopped), Converted: s.shutOutOlderReleases}
+		Convert: node.NewConverter(s.permitConversion), Converted: s.shutOutOlderReleases}
 	s.caller = rpc.NewCaller(s.Credentials.PeerTLS())
 	defer s.caller.Close()
 	if cfg.Faults != nil {

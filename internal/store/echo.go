@@ -60,17 +60,21 @@ func (e *echo) open(d directory, salt uint64) (newest echoed, err error) {
 	return newest, nil
 }
 
-// make makes the file, if open found none.
+// make makes the file, if open found none. No commit may come before that.
 func (e *echo) make(d directory) error {
 	if e.file != nil {
 		return nil
 	}
 	file, err := d.openForWrites(echoName)
-	if err == nil {
-		bypassCache(file)
-		e.file = file
+	if err != nil {
+		return err
 	}
-	return err
+	if err := d.sync(); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	bypassCache(file)
+	e.file = file
+	return nil
 }
 
 // without makes a write that has no echo.

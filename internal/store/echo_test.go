@@ -114,6 +114,57 @@ func TestTheBallastMakesRoomForAMissingEcho(t *testing.T) {
 	}
 }
 
+// roomyLater is fewFiles with a limit that can change.
+type roomyLater struct {
+	vfs.FS
+	most *int
+}
+
+func (d roomyLater) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	return fewFiles{d.FS, *d.most}.OpenReadWrite(path, category)
+}
+
+func TestWithoutBallastAMissingEchoHoldsUpOnlyTheCommits(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	disk := unlocked{unallocating{memory}}
+	before := mustOpen(t, disk)
+	must(t, errors.Join(before.put("seat", "held"), before.Close(), disk.Remove(dir+"/"+echoName)))
+	rewrite(t, disk, dir+"/"+witness.Name, func([]byte) []byte { return nil })
+	most := len(list(t, disk))
+	s := mustOpen(t, roomyLater{disk, &most})
+	defer s.Close()
+	if s.want["seat"] != "held" {
+		t.Fatalf("a start finds %v", s.want)
+	}
+	if err := s.put("seat", "sold"); !errors.Is(err, ErrNoRoom) {
+		t.Fatalf("a commit that can have no echo gives %v", err)
+	}
+	most++
+	must(t, s.put("seat", "sold"))
+	after := crash(memory, 0, 0)
+	damageFrom(t, after, s.log.head.salt, s.log.last)
+	if got, err := load(after); got["seat"] != "sold" {
+		t.Errorf("the commit has no echo: %v", err)
+	}
+}
+
+func TestTheBallastMakesRoomForAFileBesideTheStore(t *testing.T) {
+	disk := newSmallDisk(32 << 20)
+	s := mustOpen(t, disk)
+	defer s.Close()
+	disk.fill(false)
+	must(t, s.WriteBeside(func() error {
+		file, err := directory{disk, "/"}.openForWrites("identity")
+		if err != nil {
+			return err
+		}
+		return errors.Join(writeAndSync(file, make([]byte, 200), 0), file.Close())
+	}))
+	if err := s.WriteBeside(func() error { return errDiskFull }); !errors.Is(err, ErrNoRoom) {
+		t.Errorf("a write that still finds no room gives %v", err)
+	}
+}
+
 // The log has zeroes written ahead for a commit and its copy, but the echo has no blocks for it.
 func TestACommitWhoseEchoFoundNoRoomDoesNotStopAStart(t *testing.T) {
 	memory, small := vfs.NewCrashableMem(), newSmallDisk(32<<20)

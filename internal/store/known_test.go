@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
@@ -21,18 +19,4 @@ func TestKnownS27AnotherProgramTakesRoomThatWasGivenAsCredit(t *testing.T) {
 		must(t, err)
 	}
 	knownbug.Expect(t, "S27", err)
-}
-
-func TestKnownS54AMissingEchoStopsAStartWithoutBallast(t *testing.T) {
-	disk := unlocked{unallocating{vfs.NewCrashableMem()}}
-	s := mustOpen(t, disk)
-	must(t, s.put("seat", "sold"))
-	must(t, s.Close())
-	must(t, disk.Remove(dir+"/"+echoName))
-	names, err := disk.List(dir)
-	must(t, err)
-	if _, err = load(fewFiles{disk, len(names)}); !isNoRoom(err) {
-		must(t, err)
-	}
-	knownbug.Expect(t, "S54", err)
 }

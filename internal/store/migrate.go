@@ -21,6 +21,8 @@ type Converter interface {
 	LoadOld(key, value []byte) error
 	// Converted follows the last entry. It returns a source that saves all that there is to the given function.
 	Converted(save func(partition int, record []byte)) (Source, error)
+	// MayGrowTo is as in Store.Expect.
+	MayGrowTo() int64
 }
 
 func migrate(dir directory, o Options) error {
@@ -82,6 +84,11 @@ func convert(dir directory, o Options) error {
 	// One segment is for the end of the last, and one for the copy of the last frame that the first start makes.
 	needed := bytes + 2*int64(s.space.segmentBytes(0))
 
+	if short := s.shortfallAfterConversion(bytes, o.Convert.MayGrowTo()); short > 0 {
+		return rejection{fmt.Errorf("data directory %s has not been upgraded, because this release reserves room for the confirms of holds, and would have to refuse some: "+
+			"free %d MiB on its disk, and start again, or run the earlier release, which still can", dir.path, short>>20+1)}
+	}
+
 	// The numbers go on from the old store's, since the two share their witness.
 	s.log.start, s.log.last, s.log.head.salt = commits+1, commits, newSalt()
 	err = s.makeRoomToConvert(needed)
@@ -100,6 +107,23 @@ func convert(dir directory, o Options) error {
 			"free that much outside this directory, and start again, or run the earlier release, which still can: %w", needed>>20+2, err)
 	}
 	return err
+}
+
+// shortfallAfterConversion returns by how much the store would be overfull once the old files are gone, if its holds are to blame.
+func (s *Store) shortfallAfterConversion(held, mayGrowTo int64) int64 {
+	names, err := s.dir.fs.List(s.dir.path)
+	if err != nil || mayGrowTo <= held || s.ballast.measure(true) != nil {
+		return 0
+	}
+	var freed int64
+	for _, name := range names {
+		if info, err := s.dir.fs.Stat(s.dir.join(name)); err == nil {
+			freed += info.Size()
+		}
+	}
+	s.space.expected.Store(mayGrowTo)
+	defer s.space.expected.Store(0)
+	return mayGrowTo - s.space.brim() - freed - legacy.BallastBytes(names, s.space.unit)
 }
 
 func isOfThisFormat(name string) bool {

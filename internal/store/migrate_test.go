@@ -12,12 +12,14 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/store/legacy"
 	"github.com/brightgate/tutti/internal/store/witness"
 )
@@ -190,5 +192,29 @@ func TestTheOldStoreStaysUntilItsOwnerHasNotedTheConversion(t *testing.T) {
 	_, err := Open(dir, Options{FS: disk, Convert: newMemory(), Converted: func() error { return errDiskFull }})
 	if old, _ := readOld(disk); !isNoRoom(err) || !maps.Equal(old, want) {
 		t.Errorf("the old release finds %d of %d entries, after %v", len(old), len(want), err)
+	}
+}
+
+// reserving is a Converter whose keys need room for confirms.
+type reserving struct {
+	*memory
+	bytes int64
+}
+
+func (r reserving) MayGrowTo() int64 { return r.bytes }
+
+func TestAStoreIsNotConvertedWithoutRoomForItsConfirms(t *testing.T) {
+	t.Parallel()
+	disk := newSmallDisk(64 << 20)
+	want := unpack(t, "0.2.0", disk)
+	_, err := Open(dir, Options{FS: disk, Convert: reserving{newMemory(), 60 << 20}})
+	if old, _ := readOld(disk); err == nil || !strings.Contains(err.Error(), "MiB on its disk") || !maps.Equal(old, want) {
+		t.Fatalf("the old release finds %d of %d entries, after %v", len(old), len(want), err)
+	}
+	s, err := Open(dir, Options{FS: disk, Convert: reserving{newMemory(), 40 << 20}})
+	must(t, err)
+	defer s.Close()
+	if s.Expect(0, 40<<20); s.Room() > room.Full {
+		t.Errorf("the converted store is at level %v", s.Room())
 	}
 }

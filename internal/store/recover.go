@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -82,7 +83,9 @@ func (s *Store) load() error {
 			_ = s.ballast.allocate(segment)
 		}
 	}
-	_ = s.log.head.echo.file.Preallocate(0, 2*echoBytes)
+	if echo := s.log.head.echo.file; echo != nil {
+		_ = echo.Preallocate(0, 2*echoBytes)
+	}
 	s.log.publish(&s.space)
 	_ = s.ballast.measure(true)
 	// The ballast for the data comes when its size is known.
@@ -231,7 +234,8 @@ func (s *Store) resume(segments []*segment, frames []located, witnessed uint64) 
 			}
 		}
 	}
-	if err := s.withRoom(2*echoBytes, func() error { return l.head.echo.make(s.dir) }); err != nil {
+	// Without room for the file, it is the first commit that waits.
+	if err := s.withRoom(2*echoBytes, func() error { return l.head.echo.make(s.dir) }); unlessNoRoom(err) != nil {
 		return err
 	}
 	if len(s.found) > 0 && witnessed < l.last {
@@ -278,7 +282,10 @@ func (s *Store) writeCopy(f header, records []byte) error {
 		copy(buffer[headerBytes:], records)
 		return h.write(f, buffer, h.used)
 	}
-	err := s.withRoom(f.blocks(), write)
+	var err error = syscall.ENOSPC
+	if h.echo.file != nil {
+		err = s.withRoom(f.blocks(), write)
+	}
 	if isNoRoom(err) {
 		// It may be only the echo that lacks room. The witness has its block, and once synced is as good as a receipt.
 		if err = h.echo.without(write); err == nil {

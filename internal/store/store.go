@@ -159,7 +159,12 @@ func (s *Store) commit(b *Batch) error {
 	}
 	s.found = nil
 	began, head, from := time.Now(), s.log.head.segment, s.log.travelled()
-	err := s.withRoom(b.Len()-b.written+maxGrowth+2*blockBytes, func() error { return s.log.append(b, s.space.packed()) })
+	err := s.withRoom(b.Len()-b.written+maxGrowth+2*blockBytes, func() error {
+		if err := s.log.head.echo.make(s.dir); err != nil {
+			return err
+		}
+		return s.log.append(b, s.space.packed())
+	})
 	s.log.publish(&s.space)
 	if starved := isNoRoom(err); s.space.starved.Swap(starved) != starved && starved {
 		s.logger.Warn("the disk has no room at all; free some, and the node will go on by itself", "dir", s.dir.path, "err", err)
@@ -190,6 +195,16 @@ func (s *Store) OnProgress(f func()) { s.log.head.progressed = f }
 func (s *Store) Commits() (h metric.Histogram) {
 	s.commits.AddTo(&h)
 	return h
+}
+
+// WriteBeside runs a write of one small file on the store's disk, and gives up ballast for it if need be. It returns
+// ErrNoRoom if it may be tried again. It must not overlap with a Commit.
+func (s *Store) WriteBeside(write func() error) error {
+	err := s.withRoom(blockBytes, write)
+	if isNoRoom(err) {
+		return fmt.Errorf("%w: %v", ErrNoRoom, err)
+	}
+	return err
 }
 
 // withRoom tries a write of at most the given size. If a segment had no room for it, it gives up that much

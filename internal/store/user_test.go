@@ -229,3 +229,5 @@ func (u *user) tend() error { return unlessNoRoom(u.keeper.tend(true)) }
 func crash(disk *vfs.MemFS, keepPercent int, seed uint64) *vfs.MemFS {
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keepPercent, RNG: rand.New(rand.NewPCG(seed, 0))})
 }
+
+func (m *memory) MayGrowTo() int64 { return 0 }

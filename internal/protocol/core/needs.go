@@ -133,7 +133,12 @@ func (s *step) roomWithDrafts() room.Level {
 }
 
 // memoryBrim returns how many bytes of keys make the memory overfull.
-func (s *step) memoryBrim() int64 { return s.memory.full + max(s.memory.full/8, leastMargin) }
+func (s *step) memoryBrim() int64 { return brimOf(s.memory.full) }
+
+func brimOf(memoryLimit int64) int64 { return memoryLimit + max(memoryLimit/8, leastMargin) }
+
+// Overfills reports whether keys that need so much memory would have even their confirms refused.
+func Overfills(needed, memoryLimit int64) bool { return needed >= brimOf(memoryLimit) }
 
 func (s *step) onlyDraftsOverfill() bool {
 	memory := s.needs.memory

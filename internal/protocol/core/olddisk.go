@@ -77,6 +77,15 @@ func (old *OldImage) loadPeer(k, r *codec.Reader) {
 	}
 }
 
+// Needs returns how much memory and disk the keys that have been loaded need, with the room for their confirms.
+func (old *OldImage) Needs() (memory, disk int64) {
+	for _, p := range old.image.peers() {
+		n := needsOf(&p.Keys)
+		memory, disk = memory+n.memory.needed, disk+n.disk.needed
+	}
+	return memory, disk
+}
+
 // Converted checks what has been loaded, and returns a function like Core.Snapshot, one round of which saves
 // it all in today's layout. It fails if permit does.
 func (old *OldImage) Converted(disk Disk, permit func(*meta.State) error) (func(from snapshot.Cursor, bytes int) snapshot.Cursor, error) {

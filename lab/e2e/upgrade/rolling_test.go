@@ -28,7 +28,6 @@ import (
 	"github.com/brightgate/tutti/internal/store"
 	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/fault"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 var today, tomorrow = compat.Release.Newest, compat.Release.Newest + 1
@@ -304,13 +303,18 @@ func TestAnInterruptedFinalizeEndsByItself(t *testing.T) {
 // follow returns once that release's command has saved a cut.
 func (m mixed) follow(release build, dir string) *exec.Cmd {
 	cmd := exec.CommandContext(m.ctx(), release(m.t), "backup", dir, "--follow", "--addr", m.Addrs()[0])
+	awaitFirstCut(m.t, cmd)
+	return cmd
+}
+
+// awaitFirstCut starts a backup that follows.
+func awaitFirstCut(t *testing.T, cmd *exec.Cmd) {
 	cmd.Stderr = new(strings.Builder)
 	out, err := cmd.StdoutPipe()
-	devtest.Must(m.t, errors.Join(err, cmd.Start()))
-	m.t.Cleanup(func() { _ = cmd.Wait() })
+	devtest.Must(t, errors.Join(err, cmd.Start()))
+	t.Cleanup(func() { _ = cmd.Wait() })
 	for lines := bufio.NewScanner(out); lines.Scan() && !strings.Contains(lines.Text(), "Following."); {
 	}
-	return cmd
 }
 
 func TestFinalizeEndsNoBackupThatFollows(t *testing.T) {
@@ -325,18 +329,22 @@ func TestFinalizeEndsNoBackupThatFollows(t *testing.T) {
 	m.finalize()
 }
 
-func TestKnownR29FinalizeEndsABackupThatHasBeenOutOfReach(t *testing.T) {
+// No node can know of a follower that stays away for any length of time, so it must stop without harm.
+func TestABackupThatMissedAFinalizeStopsAndIsRestoredWhole(t *testing.T) {
 	t.Parallel()
 	m := start(t, devcluster.Config{}, old)
 	m.Node("n0").Kill()
 	m.roll(next, m.Node("n0"))
-	follower := m.follow(old, t.TempDir())
+	door, dir := connect(t, m.Cluster), t.TempDir()
+	ask(t, door, words("SET seat sold"))
+	want := []stored{read(t, door, "seat")}
+	follower := m.follow(old, dir)
 	devtest.Must(t, follower.Process.Signal(syscall.SIGSTOP))
 	m.finalize()
 	devtest.Must(t, follower.Process.Signal(syscall.SIGCONT))
-	exit := follower.Wait()
-	wantText(t, follower.Stderr, "wrong release")
-	knownbug.Expect(t, "R29", exit)
+	wantText(t, fmt.Sprint(follower.Wait(), follower.Stderr), "exit status 1", "wrong release")
+	m.Kill()
+	compare(t, connect(t, start(t, devcluster.Config{Backup: dir}, old).Cluster), want, false)
 }
 
 func TestNodesOfEitherReleaseJoinAndBackupsKeepTheirVersion(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -144,16 +145,19 @@ func eachSample(t *testing.T, test func(t *testing.T, files fs.FS, want sample))
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			files, err := zip.OpenReader(path)
-			devtest.Must(t, err)
-			defer files.Close()
-			listed, err := fs.ReadFile(files, sampleFile)
-			devtest.Must(t, err)
-			var want sample
-			devtest.Must(t, json.Unmarshal(listed, &want))
+			files, want := openSample(t, path)
 			test(t, files, want)
 		})
 	}
+}
+
+func openSample(t *testing.T, path string) (_ fs.FS, want sample) {
+	files, err := zip.OpenReader(path)
+	devtest.Must(t, err)
+	t.Cleanup(func() { files.Close() })
+	listed, err := fs.ReadFile(files, sampleFile)
+	devtest.Must(t, errors.Join(err, json.Unmarshal(listed, &want)))
+	return files, want
 }
 
 func unpack(t *testing.T, all fs.FS, part string) string {

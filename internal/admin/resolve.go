@@ -30,11 +30,13 @@ type Unresolved struct {
 	Unheard int `json:"unheard"`
 }
 
-// UnresolvedRequest is a participant.Doubt whose keys wait for a verdict.
+// UnresolvedRequest is a participant.Orphan whose keys wait for a verdict.
 type UnresolvedRequest struct {
 	ID             string               `json:"id"`
 	Changes        []participant.Change `json:"changes"`
 	CommitSurvives bool                 `json:"commit_survives"`
+	// Needs is "apply" or "release" if the other verdict would tear the request. It is empty while any ensemble is unheard.
+	Needs string `json:"needs,omitzero"`
 }
 
 type resolveRequest struct {
@@ -102,7 +104,13 @@ func (q *inquest) unresolved() *Unresolved {
 	u := &Unresolved{Requests: []UnresolvedRequest{}, Unheard: q.ensembles - len(q.leaders)}
 	for _, d := range q.doubts {
 		if len(d.Parts) > 0 {
-			u.Requests = append(u.Requests, UnresolvedRequest{hex.EncodeToString(d.ID[:]), d.Changes, d.CommitSurvives})
+			r := UnresolvedRequest{ID: hex.EncodeToString(d.ID[:]), Changes: d.Changes, CommitSurvives: d.CommitSurvives}
+			for needed, other := range map[string]bool{"apply": false, "release": true} {
+				if _, err := d.Verdict(other); err != nil && u.Unheard == 0 {
+					r.Needs = needed
+				}
+			}
+			u.Requests = append(u.Requests, r)
 		}
 	}
 	return u
@@ -122,10 +130,15 @@ func (s resolver) resolve(ctx context.Context, req resolveRequest) (done struct{
 	if unheard := q.unresolved().Unheard; unheard > 0 {
 		return done, fmt.Errorf("no verdict can be given now, because the request may have more keys in the ensembles that have not answered, which are %d; see `tutti status`", unheard)
 	}
-	if i := slices.IndexFunc(q.doubts, func(d participant.Orphan) bool { return hex.EncodeToString(d.ID[:]) == req.ID }); i >= 0 {
-		err = s.deliver(ctx, q, participant.Verdict{Commit: q.doubts[i].Commit, Apply: req.Apply})
+	i := slices.IndexFunc(q.doubts, func(d participant.Orphan) bool { return hex.EncodeToString(d.ID[:]) == req.ID })
+	if i < 0 {
+		return done, nil
 	}
-	return done, err
+	v, err := q.doubts[i].Verdict(req.Apply)
+	if err != nil {
+		return done, rpc.Refuse("%v", err)
+	}
+	return done, s.deliver(ctx, q, v)
 }
 
 // deliver needs an inquest that every ensemble has answered.
@@ -166,7 +179,7 @@ func (q *inquest) silence() error {
 	return fmt.Errorf("nothing has been opened, because requests across slots may wait for `tutti resolve` in the ensembles that have not answered, which are %d; see `tutti status`", unheard)
 }
 
-// beforeOpening fails while a request may be unresolved, and deletes the commits of which no part is left.
+// beforeOpening fails while a request may be unresolved, and deletes the commits and remnants of which no part is left.
 func (s resolver) beforeOpening(ctx context.Context) error {
 	q, err := s.inquire(ctx)
 	switch u := q.unresolved(); {

@@ -33,7 +33,7 @@ var basketBugs = []mutant{
 	{"command-release-without-abort", "the home has a part released, and lets its attempt commit later",
 		[]edit{{"protocol/participant", "Close(tx, m.Part.Attempt)", ""}}},
 	{"command-commit-forgotten-early", "a coordinator has its commit forgotten although a part has not been applied",
-		[]edit{{"protocol/basket", "Answered) && !c.stopped {", "Answered) {"}}},
+		[]edit{{"protocol/basket", "!c.endsRound(done) || c.stopped {", "!c.endsRound(done) {"}}},
 	{"command-forgotten-commit-repeated", "a coordinator takes its own forgotten commit for an abort",
 		[]edit{{"protocol/basket", "c.doubted && c.now >= c.decision.Keep/2", "false"}}},
 	{"lost-commit-is-an-abort", "a home whose data was given up has the parts of an acknowledged request released",

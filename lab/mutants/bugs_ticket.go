@@ -1,6 +1,6 @@
 package main
 
-// ticketBugs are in the tickets and the positions of requests across slots.
+// ticketBugs are in the tickets, the positions and the remnants of requests across slots.
 var ticketBugs = []mutant{
 	{"ticket-locks-nothing", "a request's key can be read as absent after the request has happened",
 		[]edit{{"protocol/participant", "home.Open(request, o.Keep > 0)", "home.Open(request, false)"}}},
@@ -68,4 +68,16 @@ var ticketBugs = []mutant{
 		[]edit{{"protocol/kv", "locks && h.IsWatched(key)", "false"}}},
 	{"refusals-starve-a-watcher", "subscribers of requests' keys hear nothing while refusals overlap",
 		[]edit{{"protocol/participant", "&& home.IsWatched(request)", "&& false"}}},
+	{"remnant-is-not-left", "a verdict can release a request of which a part has been applied",
+		[]edit{{"protocol/participant", "if applied != inAll {", "if applied != inAll && false {"}}},
+	{"remnant-is-not-heeded", "the operator may release a request of which a part has been applied",
+		[]edit{{"protocol/participant", "case !apply && o.HasRemnant:", "case false:"}}},
+	{"remnant-goes-early", "a remnant is deleted while its home cannot tell whether all parts are applied",
+		[]edit{{"protocol/participant", "// The request may have been acknowledged,", "if m.Kind == Applied { m.answer = Discharge } //"}}},
+	{"remnant-takes-a-write", "remnants are never deleted along with other writes",
+		[]edit{{"protocol/marks", "rs.DeleteLater(e.Key)", "_ = e"}}},
+	{"verdict-applies-half", "the operator may apply a request of which a part was never prepared",
+		[]edit{{"protocol/participant", "slices.ContainsFunc(o.SoundSlots, isMissing)", "isMissing(0) && false"}}},
+	{"verdict-races-a-coordinator", "a coordinator that wakes applies a part while the operator releases the others",
+		[]edit{{"protocol/participant", "return a.LastLoss < (", "return false && a.LastLoss < ("}}},
 }

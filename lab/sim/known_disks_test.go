@@ -59,25 +59,3 @@ func TestLimitTwoEarlyDisksPassForNewWhileAFounderIsAway(t *testing.T) {
 	})
 	knownbug.Limit(t, failure)
 }
-
-// The request has marked only one of the keys a and d when its home is lost. Nothing shows the operator that a part is missing.
-func TestKnownW30AVerdictAppliesARequestThatHadNotReachedAllItsSlots(t *testing.T) {
-	t.Parallel()
-	var failure error
-	onStage(t, 6, 3, func(s *story, cast []*node) {
-		s.move(1, cast[3:]...)
-		s.settle()
-		s.coordinate("MSET b x a x d x", stepsToPrepare)
-		s.loseMost(cast[:3]...)
-		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
-		s.pass(s.leases(20))
-		doubts := s.doubts()
-		s.require(len(doubts) == 1, "the operator is shown %+v", doubts)
-		s.require(s.rule(doubts[0], true) || s.rule(doubts[0], false), "both verdicts are refused")
-		s.await("the marks are settled", s.unmarked)
-		if s.exchange("EXISTS a").reply != s.exchange("EXISTS d").reply {
-			failure = errors.New("of two keys whose ensemble has lost nothing, only one is set")
-		}
-	})
-	knownbug.Expect(t, "W30", failure)
-}

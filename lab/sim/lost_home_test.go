@@ -41,6 +41,73 @@ func TestARequestWhoseHomeIsLostWaitsForAVerdict(t *testing.T) {
 	}
 }
 
+// The request has marked only one of the keys a and d when its home is lost.
+func TestNoVerdictAppliesARequestThatHadNotReachedAllItsSlots(t *testing.T) {
+	t.Parallel()
+	onStage(t, 6, 3, func(s *story, cast []*node) {
+		s.move(1, cast[3:]...)
+		s.settle()
+		s.coordinate("MSET b x a x d x", stepsToPrepare)
+		s.loseMost(cast[:3]...)
+		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
+		s.pass(s.leases(20))
+		doubts := s.doubts()
+		s.require(len(doubts) == 1, "the operator is shown %+v", doubts)
+		s.require(s.rule(doubts[0], true) || s.rule(doubts[0], false), "both verdicts are refused")
+		s.await("the marks are settled", s.unmarked)
+		s.require(s.exchange("EXISTS a").reply == s.exchange("EXISTS d").reply, "of two keys whose ensemble has lost nothing, only one is set")
+	})
+}
+
+// The request has seats in two sound ensembles. Its coordinator stops after each step in turn, and wakes once its home's data has been
+// given up, just before the verdict. The operator tries one verdict, and then the other.
+func TestNoVerdictTearsARequest(t *testing.T) {
+	t.Parallel()
+	const line = "CAS.DO {b}request DEL c DEL a"
+	for run := range 2 * stepsInAll {
+		steps, apply := run/2, run%2 == 0
+		p := calm(7, 1)
+		p.ensembles = 3
+		onStageWith(t, p, 3, func(s *story, cast []*node) {
+			s.move(1, cast[3:]...)
+			s.move(2, cast[3:]...)
+			s.settle()
+			s.require(s.ensembleOf([]byte("c")) == 1 && s.ensembleOf([]byte("a")) == 2, "the story needs three ensembles")
+			s.exchange("SET c ann")
+			s.exchange("SET a ann")
+			_, wake := s.coordinate(line, steps)
+			s.loseMost(cast[:3]...)
+			s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
+			s.pass(s.leases(20))
+			doubts := s.doubts()
+			if steps >= stepsToDecide {
+				wake(1)
+			}
+			for _, d := range doubts {
+				s.require(s.rule(d, apply) || s.rule(d, !apply), "both verdicts on %+v are refused", d)
+			}
+			s.await("the marks and the remnants are gone", func() bool { return s.unmarked() && !s.hasRemnants() })
+			first, second := s.exchange("EXISTS c").reply, s.exchange("EXISTS a").reply
+			s.require(first == second, "after %d steps, with the verdict to apply: %t, one seat gives %q and the other %q", steps, apply, first, second)
+		})
+	}
+}
+
+func TestARemnantIsDeletedAlongWithTheNextWrite(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		s.coordinate("MSET a x b x", 2*stepsInAll)
+		p := cast[0].peer(0)
+		s.require(p.Keys.Records().Remnants == 1, "the story needs a remnant")
+		before := p.Mark.Seq
+		s.exchange("SET c x")
+		s.require(p.Keys.Records().Remnants == 0 && p.Mark.Seq == before+1, "the remnant is still there, or has taken a write")
+		cast[0].crash()
+		defer cast[0].boot()
+		s.require(s.within(5*time.Second, func() bool { return !s.hasRemnants() }), "an ensemble without writes keeps its remnant")
+	})
+}
+
 func TestAReplayIsNotAnsweredFromAReplyThatHasOutlivedItsWrites(t *testing.T) {
 	t.Parallel()
 	onStage(t, 6, 3, func(s *story, cast []*node) {

@@ -259,6 +259,12 @@ func (w *world) unmarked() bool {
 	})
 }
 
+func (w *world) hasRemnants() bool {
+	return slices.ContainsFunc(w.ledgers[1:], func(l *ledger) bool {
+		return w.leader(l.id) == nil || w.leader(l.id).peer(l.id).Keys.Records().Remnants != 0
+	})
+}
+
 // stampede sends overlapping baskets at fresh seats, all at once. One coordinator among them dies. Those that
 // are refused must each name a seat that somebody has, so there is a winner. In some stampedes each basket takes
 // one seat and only checks its others, which invites write skew. It returns how long it took until all were answered.
@@ -310,6 +316,7 @@ func (m *market) audit() {
 		m.demandSettling(2 * w.settlesWithin())
 		w.require(w.now-start < w.patience(), "no recovery: a decision is never forgotten")
 	}
+	w.require(w.within(w.patience(), func() bool { return !w.hasRemnants() }), "no recovery: a remnant is never deleted")
 	reads := workload.LastReads(m.ops)
 	sums := workload.CheckSums(m.ops, m.insist(reads[0]...), m.insist(reads[1]...))
 	err := errors.Join(sums, history.Check(m.ops, m.rules()).Err())

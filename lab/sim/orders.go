@@ -70,7 +70,7 @@ func (b *orderBook) taken(p *purchase) (intact, taken int) {
 	return intact, taken
 }
 
-// resolve gives the verdicts that `tutti resolve` advises.
+// resolve gives the verdicts that `tutti resolve` advises, if the shop knows of the request's success or refusal. Otherwise it guesses.
 func (b *orderBook) resolve() {
 	for _, d := range b.w.doubts() {
 		i := slices.IndexFunc(b.orders, func(p *purchase) bool {
@@ -79,10 +79,13 @@ func (b *orderBook) resolve() {
 				return slices.Contains(p.seats, key)
 			})
 		})
-		apply := len(d.Parts) == 0
+		apply := d.HasRemnant
 		if i >= 0 {
-			_, taken := b.taken(b.orders[i])
-			apply = b.orders[i].sold || taken > 0
+			apply = b.orders[i].sold || !b.orders[i].refused && b.w.chance(0.5)
+			if _, err := d.Verdict(apply); err != nil {
+				b.w.reach(fmt.Sprint("refused verdict to apply: ", apply))
+				apply = !apply
+			}
 			b.w.reach(fmt.Sprint("verdict to apply: ", apply))
 		}
 		b.w.rule(d, apply)
@@ -92,8 +95,8 @@ func (b *orderBook) resolve() {
 // audit checks the seats that have lost no data, once nothing is marked.
 func (b *orderBook) audit() {
 	w := b.w
-	for start := w.now; !w.unmarked(); w.pass(w.leases(2)) {
-		w.require(w.now-start < w.patience(), "no recovery: marks are left")
+	for start := w.now; !w.unmarked() || w.hasRemnants(); w.pass(w.leases(2)) {
+		w.require(w.now-start < w.patience(), "no recovery: marks or remnants are left")
 		b.resolve()
 	}
 	for _, p := range b.orders {
@@ -138,8 +141,12 @@ func (w *world) doubts() (all []participant.Orphan) {
 
 // rule takes a verdict to its home, and reports whether it stands.
 func (w *world) rule(d participant.Orphan, apply bool) bool {
+	verdict, err := d.Verdict(apply)
+	if err != nil {
+		return false
+	}
 	id := quorum.EnsembleID(slot.Ensemble(d.Home, w.ensembles))
-	n, v, stored := w.awaitLeader(id), &participant.Verdict{Commit: d.Commit, Apply: apply}, false
+	n, v, stored := w.awaitLeader(id), &verdict, false
 	n.step(func() {
 		n.takeOn(id, &kv.Request{Op: v, Pass: replaying, Finish: func(outcome kv.Outcome, _ quorum.NodeID) { stored = outcome == kv.Done }})
 	})

@@ -88,7 +88,7 @@ func TestAReplyFromBeforeALossStaysOutdatedThroughRestores(t *testing.T) {
 	const loss = 7
 	for named, want := range map[uint32]basket.Standing{0: basket.Outdated, loss - 1: basket.Outdated, loss: basket.Superseded} {
 		tables, request := make([]table.Table, 1), []byte("order")
-		decide(&tables[0], request, basket.Decision{Saving: basket.Saving{Keep: time.Hour, LastLoss: named}, Result: basket.Result{Versions: []uint64{1}}})
+		decide(&tables[0], request, basket.Decision{Saving: basket.Saving{Keep: time.Hour, NamedLoss: named}, Result: basket.Result{Versions: []uint64{1}}})
 		for _, generation := range []uint32{loss, 0} {
 			entries := restored(t, tables, &Settings{Generation: generation})
 			tables = make([]table.Table, 1)

@@ -23,7 +23,12 @@ func (o Resolver) List(ctx context.Context) error {
 	}
 	for _, r := range u.Requests {
 		evidence := "nothing shows whether it took effect"
-		if r.CommitSurvives {
+		switch {
+		case r.Needs == "apply":
+			evidence = "a part of it has been applied, so only the verdict apply is accepted"
+		case r.Needs == "release":
+			evidence = "a part of it was never prepared or has been released, so only the verdict release is accepted"
+		case r.CommitSurvives:
 			evidence = "a copy of its commit survives, so it very probably took effect"
 		}
 		o.say("Request %s: %s.", r.ID, evidence)
@@ -36,8 +41,8 @@ func (o Resolver) List(ctx context.Context) error {
 		}
 	}
 	if len(u.Requests) > 0 {
-		o.say(`These keys serve nobody until you decide. A request may have others, which are settled or were never reached.
-If its caller was told that it succeeded, or its other keys show that: tutti resolve ID apply
+		o.say(`These keys serve nobody until you decide. No verdict that is accepted applies a request in part, outside the slots that were given up.
+If its caller was told that it succeeded, or a part has been applied: tutti resolve ID apply
 Otherwise: tutti resolve ID release`)
 	}
 	if u.Unheard > 0 {

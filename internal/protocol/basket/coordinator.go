@@ -57,7 +57,7 @@ type Reply struct {
 //  2. Each slot checks its clauses and marks their keys.
 //  3. It reads the positions of those ensembles that have subscribers.
 //  4. The home stores the commit and the reply. The outcome is then known.
-//  5. Each slot applies its part, and then the home forgets the commit.
+//  5. Each slot applies its part, and then the home forgets the commit and the slots their remnants.
 //
 // It may stop at any point, since the cluster settles whatever it leaves. Its calls must not overlap.
 type Coordinator struct {
@@ -199,8 +199,8 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 		ruling := ReadRuling(&r)
 		c.decided(fate(), ruling)
 	case ApplyCommand:
-		left := r.UintUpTo(s.neighbours)
-		c.applied(s, fate(), left)
+		done, left := r.Bool(), r.UintUpTo(s.neighbours)
+		c.applied(s, fate() == Answered && done, left)
 	case LookCommand:
 		vote := readVote(&r)
 		c.looked(s.part, fate(), vote)
@@ -263,6 +263,12 @@ func (c *Coordinator) poll(s Step) {
 	c.awaited++
 	p.queued, c.askedAt, s.Bytes = c.queuing == Stay, c.now+s.After, p.bytes
 	b := Ballot{Part: c.nameOf(s.part), Terms: c.request.Terms, Age: c.askedAt, Queuing: c.queuing, Rank: c.rank}
+	if s.command == PrepareCommand {
+		b.Slots = make([]uint64, 0, 8)
+		for i := range c.parts {
+			b.Slots = append(b.Slots, uint64(c.parts[i].Slot))
+		}
+	}
 	b.Room = p.vote.Size + max(c.request.Room-c.Needs(), 0)/len(c.parts)
 	if p.sent = p.clauses; s.command == CheckCommand && c.queuing == Unhindered && !c.refusing && p.verbs == 1<<IfVersion|1<<Set {
 		// A SET fails only by a caller's mistake, which the prepare will find.

@@ -3,32 +3,32 @@ package basket
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 
+	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/slot"
 )
 
 // This file ends an attempt: it reads the positions, has the home decide, and has the parts applied.
 
-func (c *Coordinator) ensembleOf(s int) int { return slot.Ensemble(s, c.request.Ensembles) }
+func (c *Coordinator) ensembleOf(s int) int {
+	invariant.Check(c.request.Ensembles > 0, "a coordinator knows which parts one apply reaches")
+	return slot.Ensemble(s, c.request.Ensembles)
+}
 
 // readPositions follows once every part has its marks, and the request's key its lock. Any instant from now to the decision
 // will do as the one at which the request happens, so each ensemble with a subscriber is asked which write it has reached.
 func (c *Coordinator) readPositions() {
-	for i := range c.parts {
-		c.parts[i].Position = 0
-	}
-	last := -1
-	for i := range c.parts {
-		switch ensemble := c.ensembleOf(c.parts[i].Slot); {
-		case !c.parts[i].vote.Watched || ensemble == last:
+	for from, to := range c.byEnsemble {
+		switch ensemble := c.ensembleOf(c.parts[from].Slot); {
+		case !slices.ContainsFunc(c.parts[from:to], func(p part) bool { return p.vote.Watched }):
+			c.setPosition(ensemble, 0)
 		case ensemble == c.ensembleOf(c.decision.Home):
 			// The request and its saved reply are then one write.
-			last = ensemble
 			c.setPosition(ensemble, DecidingWrite)
 		default:
-			last = ensemble
 			c.awaited++
-			c.sendPart(Step{command: PositionCommand, part: i, Urgent: true})
+			c.sendPart(Step{command: PositionCommand, part: from, Urgent: true})
 		}
 	}
 	if c.awaited == 0 {
@@ -104,7 +104,11 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 		c.decision.Resolve(ruling.DecidedAt)
 		c.result.Versions = c.decision.Result.Versions
 		c.end(Answered, c.result)
-		c.applyAll()
+		for from, to := range c.byEnsemble {
+			if len(c.decision.Parts) > 0 {
+				c.apply(from, to)
+			}
+		}
 	case mayBeForgotten:
 		c.releaseAll()
 		c.end(Unknown, Result{})
@@ -122,13 +126,15 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 	}
 }
 
-// applyAll sends one step to each ensemble.
-func (c *Coordinator) applyAll() {
-	for from, to := 0, 0; from < len(c.decision.Parts); from = to {
+// byEnsemble yields the bounds of each run of parts that share one.
+func (c *Coordinator) byEnsemble(yield func(from, to int) bool) {
+	for from, to := 0, 0; from < len(c.parts); from = to {
 		for to < len(c.parts) && c.ensembleOf(c.parts[to].Slot) == c.ensembleOf(c.parts[from].Slot) {
 			to++
 		}
-		c.apply(from, to)
+		if !yield(from, to) {
+			return
+		}
 	}
 }
 
@@ -143,11 +149,17 @@ func (c *Coordinator) apply(from, to int) {
 	c.sendPart(step, s.Append(make([]byte, 0, usualMessage)))
 }
 
-func (c *Coordinator) applied(s Step, fate Fate, left int) {
-	if end := s.part + 1 + s.neighbours; fate == Answered && left > 0 {
+func (c *Coordinator) applied(s Step, done bool, left int) {
+	if end := s.part + 1 + s.neighbours; done && left > 0 {
 		c.apply(end-left, end)
 	}
-	if c.endsRound(fate == Answered) && !c.stopped {
-		c.tellHome(Step{command: ForgetCommand, Writes: true})
+	if !c.endsRound(done) || c.stopped {
+		return
+	}
+	c.tellHome(Step{command: ForgetCommand, Writes: true})
+	for from, to := range c.byEnsemble {
+		if to-from < len(c.parts) {
+			c.tellPart(Step{command: DischargeCommand, part: from})
+		}
 	}
 }

@@ -3,6 +3,7 @@ package basket
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/codec"
@@ -32,8 +33,11 @@ const (
 	RenewCommand, LeaveCommand = "tutti.renew", "tutti.leave"
 	// PositionCommand, with only a key, replies with the last committed seq of its ensemble.
 	PositionCommand = "tutti.position"
-	// ApplyCommand, with a key and a Settlement, replies with how many of the last parts in that it has had no room for.
+	// ApplyCommand, with a key and a Settlement, replies with a bool, which is set unless it has left that to the cluster, and
+	// with how many of the last parts it has had no room for.
 	ApplyCommand = "tutti.apply"
+	// DischargeCommand, with a key and a Part, says that all the parts are applied, so that no remnant is needed. It writes nothing.
+	DischargeCommand = "tutti.discharge"
 	// ReleaseCommand, with a key and a Part, takes that part's marks away.
 	ReleaseCommand = "tutti.release"
 )
@@ -44,8 +48,8 @@ type Attempt struct {
 	ID [16]byte
 	// Home is the slot of the request's key, where the attempt is decided.
 	Home int
-	// Generation is that of the home's ensemble when it gave the ticket.
-	Generation uint32
+	// Generation is that of the home's ensemble when it gave the ticket, and LastLoss the last in which it knew any to have given up data.
+	Generation, LastLoss uint32
 }
 
 // Request returns the half of the ID that all the attempts of one coordinator share.
@@ -56,12 +60,12 @@ func (a Attempt) Try() uint64 { return binary.LittleEndian.Uint64(a.ID[:8]) }
 
 // Append encodes a.
 func (a Attempt) Append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, a.ID[:]), a.Home), a.Generation)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, a.ID[:]), a.Home), a.Generation), a.LastLoss)
 }
 
 // ReadAttempt decodes what Attempt.Append wrote.
 func ReadAttempt(r *codec.Reader) Attempt {
-	return Attempt{readID(r), r.UintUpTo(slot.Count - 1), uint32(r.Uint())}
+	return Attempt{readID(r), r.UintUpTo(slot.Count - 1), uint32(r.Uint()), uint32(r.Uint())}
 }
 
 func readID(r *codec.Reader) (id [16]byte) {
@@ -111,17 +115,21 @@ type Ballot struct {
 	// Rank is the request's in every queue, or zero if it has none yet.
 	Queuing Queuing
 	Rank    uint64
+	// Slots has those of all the request's parts. It is only for a prepare.
+	Slots []uint64
 }
 
 // Append encodes b.
 func (b *Ballot) Append(to []byte) []byte {
 	to = codec.AppendBool(codec.AppendBool(b.Part.Append(to), b.Terms.Conditional), b.Terms.Guards)
-	return codec.AppendUint(codec.AppendUint(codec.AppendInt(codec.AppendUint(to, b.Room), b.Age), b.Queuing), b.Rank)
+	return appendNumbers(codec.AppendUint(codec.AppendUint(codec.AppendInt(codec.AppendUint(to, b.Room), b.Age), b.Queuing), b.Rank), b.Slots)
 }
 
 // ReadBallot decodes what Ballot.Append wrote.
 func ReadBallot(r *codec.Reader) Ballot {
-	return Ballot{ReadPart(r), Terms{r.Bool(), r.Bool()}, r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint()}
+	b := Ballot{ReadPart(r), Terms{r.Bool(), r.Bool()}, r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint(), readNumbers(r)}
+	r.Require(len(b.Slots) <= MaxSlots && !slices.ContainsFunc(b.Slots, func(s uint64) bool { return s >= slot.Count }))
+	return b
 }
 
 // A Settlement names a part that is to be applied.
@@ -292,12 +300,12 @@ func readVote(r *codec.Reader) Vote {
 type Saving struct {
 	Fingerprint [16]byte
 	Keep        time.Duration
-	// LastLoss is the Request's.
-	LastLoss uint32
+	// NamedLoss is the Request's LastLoss.
+	NamedLoss uint32
 }
 
 func (s *Saving) append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendInt(codec.AppendBytes(b, s.Fingerprint[:]), s.Keep), s.LastLoss)
+	return codec.AppendUint(codec.AppendInt(codec.AppendBytes(b, s.Fingerprint[:]), s.Keep), s.NamedLoss)
 }
 
 func readSaving(r *codec.Reader) Saving {
@@ -306,7 +314,7 @@ func readSaving(r *codec.Reader) Saving {
 	return s
 }
 
-// An Opening asks for a ticket. Its Attempt has no Generation yet.
+// An Opening asks for a ticket. Its Attempt has no Generation or LastLoss yet.
 type Opening struct {
 	Attempt
 	Saving
@@ -400,9 +408,9 @@ const (
 // Ruling is the home's answer.
 type Ruling struct {
 	Standing Standing
-	// Generation and Ticket are for Begun.
-	Generation uint32
-	Ticket     Ticket
+	// These are for Begun, and the first two for its Attempt.
+	Generation, LastLoss uint32
+	Ticket               Ticket
 	// DecidedAt is the Commit's, for Accepted.
 	DecidedAt uint64
 	// Result is for Superseded.
@@ -411,11 +419,11 @@ type Ruling struct {
 
 // Append encodes r.
 func (r *Ruling) Append(b []byte) []byte {
-	b = r.Ticket.append(codec.AppendUint(codec.AppendUint(b, r.Standing), r.Generation))
+	b = r.Ticket.append(codec.AppendUint(codec.AppendUint(codec.AppendUint(b, r.Standing), r.Generation), r.LastLoss))
 	return r.Result.Append(codec.AppendUint(b, r.DecidedAt))
 }
 
 // ReadRuling decodes what Ruling.Append wrote.
 func ReadRuling(r *codec.Reader) Ruling {
-	return Ruling{Standing(r.UintUpTo(int(Lost))), uint32(r.Uint()), readTicket(r), r.Uint(), ReadResult(r)}
+	return Ruling{Standing(r.UintUpTo(int(Lost))), uint32(r.Uint()), uint32(r.Uint()), readTicket(r), r.Uint(), ReadResult(r)}
 }

@@ -1,22 +1,34 @@
 package basket
 
-import "github.com/brightgate/tutti/internal/base/codec"
+import (
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/slot"
+)
 
-// A note is what is stored with a part or a commit, on disks and in backups.
+// A note is what is stored with a part, a commit or a remnant, on disks and in backups.
 
 // noteTag begins a note. Those of releases before 0.5 have no tag, and begin with 16, the length of an ID.
 const noteTag = 1
 
-// AppendNote encodes the part's.
-func (p Part) AppendNote(b []byte) []byte { return p.Append(append(b, noteTag)) }
+// A PartNote is that of a part, or of the remnant that it leaves.
+type PartNote struct {
+	Part
+	// Slots has those of all the request's parts. It is empty in a remnant, and in a part of a release before 0.5.
+	Slots []uint64
+}
+
+// Append encodes n.
+func (n PartNote) Append(b []byte) []byte {
+	return appendNumbers(n.Part.Append(append(b, noteTag)), n.Slots)
+}
 
 // ReadPartNote decodes that of any release.
-func ReadPartNote(note []byte) Part {
+func ReadPartNote(note []byte) PartNote {
 	r := codec.NewReader(note)
 	if r.Skip(noteTag) {
-		return ReadPart(&r)
+		return PartNote{ReadPart(&r), readNumbers(&r)}
 	}
-	return Part{readUntaggedAttempt(&r), readPartID(&r)}
+	return PartNote{Part: Part{readUntaggedAttempt(&r), readPartID(&r)}}
 }
 
 // AppendNote encodes the commit's.
@@ -37,7 +49,7 @@ func ReadCommitNote(note []byte) Commit {
 
 // readUntaggedAttempt passes over the epoch and the end of its ticket, which went with the process that gave it.
 func readUntaggedAttempt(r *codec.Reader) Attempt {
-	a := ReadAttempt(r)
+	a := Attempt{ID: readID(r), Home: r.UintUpTo(slot.Count - 1), Generation: uint32(r.Uint())}
 	r.Uint()
 	r.Int()
 	return a

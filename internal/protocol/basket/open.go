@@ -56,7 +56,7 @@ func (c *Coordinator) opened(fate Fate, ruling Ruling) {
 	if fate == Answered && ruling.supersedes() {
 		c.endAs(ruling)
 	}
-	c.decision.Generation, c.decision.Ticket = ruling.Generation, ruling.Ticket
+	c.decision.Generation, c.decision.LastLoss, c.decision.Ticket = ruling.Generation, ruling.LastLoss, ruling.Ticket
 	c.afterReading(fate)
 }
 

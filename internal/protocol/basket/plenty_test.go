@@ -24,6 +24,7 @@ func TestOnlyALastTakeFromAPoolThatHasJustGivenGoesUnchecked(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.Plenty = &plenty
+		r.Ensembles = 1
 		c, checked := NewCoordinator(r, [16]byte{}, time.Second), false
 		for steps := c.Start(); len(steps) > 0; {
 			s, reply := steps[0], Reply{}

@@ -31,16 +31,20 @@ func Doubts(c *Core) (served []quorum.EnsembleID, doubts []participant.Orphan) {
 	c.begin()
 	defer c.end()
 	state := c.Meta()
+	generationOf := func(s int) uint32 {
+		if e := state.Ensemble(quorum.EnsembleID(slot.Ensemble(s, state.Cluster.Ensembles))); e != nil {
+			return e.View.Generation
+		}
+		return 0
+	}
 	for _, h := range c.hosted {
 		h.mu.Lock()
 		_, serving := h.Inspect(c.env.Instant)
 		if entries, all := ensemble.Unsettled(&h.Peer); serving && all && h.id != quorum.Root {
 			served = append(served, h.id)
 			for _, e := range entries {
-				attempt := participant.AttemptOf(e)
-				home := state.Ensemble(quorum.EnsembleID(slot.Ensemble(attempt.Home, state.Cluster.Ensembles)))
-				if home != nil && attempt.Generation < home.View.Generation {
-					doubts = append(doubts, participant.DoubtOf(e, &h.Keys))
+				if attempt := participant.AttemptOf(e); attempt.Generation < generationOf(attempt.Home) {
+					doubts = append(doubts, participant.DoubtOf(e, &h.Keys, generationOf))
 				}
 			}
 		}

@@ -16,7 +16,9 @@ type markedKeys struct {
 	queue kv.Queue
 	waitingRoom
 
-	parts, commits unsettled
+	parts, commits, remnants unsettled
+	// discharged has the names of remnants that are to be deleted along with the next write.
+	discharged [][]byte
 	// searching is set while the keys are searched for what earlier leaders have left, up to the seq inherited.
 	// The cursor is how far that has got.
 	searching bool
@@ -32,14 +34,18 @@ const (
 	// It begins again whenever the coordinator is heard from, for as long as the attempt could still commit.
 	leastPatience = 350 * time.Millisecond
 	mostRenewals  = 100
-	reviewEvery   = kv.ReviewEvery
+	// A remnant holds nobody up, so it waits for longer. An ensemble in use deletes it meanwhile, with no write of its own.
+	patienceWithRemnants = 2 * time.Second
+	// mostDischarged bounds those that one write deletes.
+	mostDischarged = 256
+	reviewEvery    = kv.ReviewEvery
 	// searchedPerTick and overduePerReview bound the work of one tick.
 	searchedPerTick, overduePerReview = 32 << 10, 1024
 )
 
 // inheritMarks returns those of a new leader, or nil.
 func inheritMarks(l *leadership) *markedKeys {
-	if l.peer.Keys.Records().Marked == 0 {
+	if records := l.peer.Keys.Records(); records.Marked == 0 && records.Remnants == 0 {
 		return nil
 	}
 	m := newMarks(l)
@@ -86,10 +92,32 @@ func (l *leadership) noteMarks(changes []table.Entry) {
 }
 
 func (m *markedKeys) listOf(e *table.Entry) *unsettled {
-	if _, isPart := e.PartNote(); isPart {
+	switch e.Form() {
+	case table.PartForm:
 		return &m.parts
+	case table.CommitForm:
+		return &m.commits
 	}
-	return &m.commits
+	return &m.remnants
+}
+
+// noteLeftover follows an accepted run.
+func (m *markedKeys) noteLeftover(tx *kv.Txn) {
+	if name := (kv.Raw{Txn: tx}).Leftover(); name != nil && len(m.discharged) < len(m.remnants.entries) {
+		m.discharged = append(m.discharged, name)
+	}
+}
+
+// withLeftovers returns the changes of a write that has been admitted, to which it adds the deletes of some remnants.
+func (m *markedKeys) withLeftovers(tx *kv.Txn) []table.Entry {
+	if m != nil && len(m.discharged) > 0 && sizeOf(tx.Changes()) < table.MaxWriteBytes/2 {
+		kept := max(len(m.discharged)-mostDischarged, 0)
+		for _, name := range m.discharged[kept:] {
+			kv.Raw{Txn: tx}.Change(table.Entry{Key: name})
+		}
+		m.discharged = slices.Delete(m.discharged, kept, len(m.discharged))
+	}
+	return tx.Changes()
 }
 
 // hidesBy reports whether a part that was prepared by a seq is still there. Its request may have been answered,
@@ -113,7 +141,9 @@ func (m *markedKeys) tick() mono.Time {
 	}
 	if now >= m.reviewAt {
 		m.reviewAt = now.Add(reviewEvery)
-		m.overdue = m.commits.review(l, m.parts.review(l, m.overdue))
+		m.overdue = m.parts.review(l, patienceWithMarks(p.env), m.overdue)
+		m.overdue = m.commits.review(l, patienceWithMarks(p.env), m.overdue)
+		m.overdue = m.remnants.review(l, patienceWithRemnants, m.overdue)
 		if len(m.overdue) > 0 {
 			p.env.Notify(p.id, Overdue)
 		}
@@ -126,7 +156,7 @@ func (m *markedKeys) tick() mono.Time {
 	switch {
 	case m.searching || !m.isEmpty():
 		return now
-	case len(m.parts.entries)+len(m.commits.entries) == 0 && p.Keys.Records().Marked == 0 && m.queue.IsOver() && l.tickets.IsEmpty():
+	case len(m.parts.entries)+len(m.commits.entries)+len(m.remnants.entries) == 0 && p.Keys.Records().Marked == 0 && m.queue.IsOver() && l.tickets.IsEmpty():
 		l.marks = nil
 		return mono.Never
 	}
@@ -140,13 +170,13 @@ func (m *markedKeys) search() {
 			found[m.listOf(&e)] = append(found[m.listOf(&e)], unsettledEntry{name: e.Key, seq: e.Version})
 		}
 	})
-	for _, list := range []*unsettled{&m.parts, &m.commits} {
+	for _, list := range []*unsettled{&m.parts, &m.commits, &m.remnants} {
 		list.entries, list.gone = append(found[list], list.entries...), 0
 	}
 	m.searching = m.cursor != 0
 }
 
-// TakeOverdue returns the committed parts and commits that their coordinators seem to have abandoned.
+// TakeOverdue returns the committed parts, commits and remnants that their coordinators seem to have abandoned.
 func TakeOverdue(p *Peer) (entries []table.Entry) {
 	if p.lead != nil && p.lead.marks != nil {
 		entries, p.lead.marks.overdue = p.lead.marks.overdue, nil
@@ -157,13 +187,13 @@ func TakeOverdue(p *Peer) (entries []table.Entry) {
 // HasTickets reports whether a peer leads, and has any.
 func HasTickets(p *Peer) bool { return p.lead != nil && !p.lead.tickets.IsEmpty() }
 
-// Unsettled returns the parts and commits among a peer's keys. It reports false unless the peer leads, and has found them all.
+// Unsettled returns the parts, commits and remnants among a peer's keys. It reports false unless the peer leads, and has found them all.
 func Unsettled(p *Peer) (entries []table.Entry, all bool) {
 	if p.lead == nil || p.lead.marks == nil {
 		return nil, p.lead != nil
 	}
 	m := p.lead.marks
-	for _, listed := range slices.Concat(m.parts.entries, m.commits.entries) {
+	for _, listed := range slices.Concat(m.parts.entries, m.commits.entries, m.remnants.entries) {
 		if e, _ := p.Keys.Get(listed.name); e.Version == listed.seq {
 			entries = append(entries, e)
 		}
@@ -224,7 +254,7 @@ func (u *unsettled) stuck(p *Peer) (entries []table.Entry) {
 }
 
 // review goes through the whole list, and appends the entries that are overdue.
-func (u *unsettled) review(l *leadership, overdue []table.Entry) []table.Entry {
+func (u *unsettled) review(l *leadership, patience time.Duration, overdue []table.Entry) []table.Entry {
 	env, kept := l.peer.env, u.entries[:0]
 	for _, e := range u.entries {
 		switch stored, gone := e.look(l.peer); {
@@ -232,9 +262,9 @@ func (u *unsettled) review(l *leadership, overdue []table.Entry) []table.Entry {
 			continue
 		case gone || e.seq > l.committed:
 		case e.due == 0:
-			e.due = env.Now.Add(patienceWithMarks(env))
+			e.due = env.Now.Add(patience)
 		case e.asked == 0 && e.renewals < mostRenewals && l.marks.queue.IsRenewed(e.name):
-			e.due, e.renewals = env.Now.Add(patienceWithMarks(env)), e.renewals+1
+			e.due, e.renewals = env.Now.Add(patience), e.renewals+1
 		case env.Now >= e.due && len(overdue) < overduePerReview:
 			overdue = append(overdue, stored)
 			e.due, e.asked = env.Now.Add(reviewEvery<<min(e.asked+1, 3)), e.asked+1

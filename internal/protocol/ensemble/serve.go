@@ -77,6 +77,7 @@ func (p *Peer) Read(at Instant, tx *kv.Txn, op kv.Op) bool {
 	}
 	if m := p.lead.marks; m != nil && !m.holdsBack(&tx.Pass) {
 		m.queue.Note(tx)
+		m.noteLeftover(tx)
 	}
 	p.reads++
 	return true
@@ -182,7 +183,7 @@ func (q *queue) start(w waiter) bool {
 		if tx.Advances() {
 			l.expiry.promptUntil = env.Now.Add(promptFor)
 		}
-		env.tracing = w.Trace != nil
+		env.tracing, changes = w.Trace != nil, l.marks.withLeftovers(tx)
 		l.write(changes, w.deadline())
 		if l.marks != nil || tx.MadeRecords() && p.Keys.Records().Marked > 0 {
 			l.noteMarks(changes)
@@ -198,6 +199,9 @@ func (q *queue) start(w waiter) bool {
 			env.StalledBytes += w.wrote
 		}
 		l.expiry.payDebt()
+	}
+	if l.marks != nil {
+		l.marks.noteLeftover(tx)
 	}
 	if tx.HandlesTicket() {
 		l.noteTicket(tx)

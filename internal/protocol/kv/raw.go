@@ -20,6 +20,12 @@ func (r Raw) Load(key []byte) (table.Entry, bool) { return r.load(key) }
 // Change sets or deletes an entry of any kind.
 func (r Raw) Change(e table.Entry) { r.change(e) }
 
+// DeleteLater asks the leader to delete a hidden entry along with a later write. It may forget to.
+func (r Raw) DeleteLater(name []byte) { r.leftover = name }
+
+// Leftover returns what DeleteLater was given, or nil.
+func (r Raw) Leftover() []byte { return r.leftover }
+
 // Changed returns the transaction's own change of a key, or nil. It is valid until the next change.
 func (r Raw) Changed(key []byte) *table.Entry {
 	if at := r.find(key); at >= 0 {

@@ -103,6 +103,8 @@ type findings struct {
 	workWithheld int
 	// retaken has the keys whose marks are to get markNotes.retakes.
 	retaken map[string]bool
+	// leftover is for Raw.DeleteLater.
+	leftover []byte
 	// draft is nil unless this is the Txn of a Draft.
 	draft *Draft
 	queuing

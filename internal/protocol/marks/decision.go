@@ -52,17 +52,22 @@ func (d Decisions) Dismiss(id []byte) {
 		Expiry: table.Duration(d.Pools().Present() + month).Unreserved(), Kind: table.Saved})
 }
 
-// Vouch makes the transaction a write, if it is none. It is for an answer on which marks are released or a commit is forgotten. A
+// NeedQuorum makes the transaction a write, if it is none. It is for an answer on which marks are released or a commit is forgotten. A
 // quorum then confirms that this is the leader, so that no acknowledged request depends on the clocks of a lease.
-func Vouch(tx *kv.Txn) {
+func NeedQuorum(tx *kv.Txn) {
 	if tx.Urge(kv.Settling); len(tx.Changes()) == 0 {
 		kv.Raw{Txn: tx}.Change(table.Entry{Key: table.HiddenName(table.CommitForm, nil)})
 	}
 }
 
-// Forget deletes the commit of an attempt, all of whose parts must be settled.
-func (d Decisions) Forget(id []byte) {
-	if e, _ := d.Load(table.HiddenName(table.CommitForm, id)); e.Form() == table.CommitForm {
+// Forget deletes the commit of an attempt, all of whose parts must be settled. One from an earlier generation is dismissed,
+// or it would be Lost again, and its remnants would stay.
+func (d Decisions) Forget(id []byte, generation uint32) {
+	switch e, _ := d.Load(table.HiddenName(table.CommitForm, id)); {
+	case e.Form() != table.CommitForm:
+	case generation < d.Basis().Generation:
+		d.Dismiss(id)
+	default:
 		d.Change(table.Entry{Key: e.Key})
 	}
 }

@@ -146,15 +146,15 @@ func IntentsOf(part table.Entry, keys *table.Table) (intents []Intent) {
 }
 
 // Settle takes a part's marks away, if it has any, and makes its changes if its request is committed. The position,
-// unless zero, is the write at which that took effect here, and becomes their version.
+// unless zero, is the write at which that took effect here, and becomes their version. It returns the part's note.
 //
 // The keys get the versions of earlier writes, so a read need not wait for this one to commit. That is safe, since the
 // request's fate is final: were this write lost, the marks would be settled in the same way again.
-func (ps Parts) Settle(id []byte, committed bool, position table.Seq) {
+func (ps Parts) Settle(id []byte, committed bool, position table.Seq) (note []byte, found bool) {
 	ps.SetUrgency(kv.Settling)
 	part, exists := ps.Load(table.HiddenName(table.PartForm, id))
 	if !exists {
-		return
+		return nil, false
 	}
 	ps.Change(table.Entry{Key: part.Key})
 	b := ps.Basis()
@@ -202,6 +202,7 @@ func (ps Parts) Settle(id []byte, committed bool, position table.Seq) {
 	for _, e := range replacingPools {
 		ps.Change(e)
 	}
+	return part.PartNote()
 }
 
 // endedWhileMarked never needs the time of day, since settling must work without.

@@ -12,7 +12,7 @@ import (
 
 // Do runs a request whose keys are all in one slot.
 func Do(tx *kv.Txn, r *basket.Request) basket.Result {
-	saving := basket.Saving{Fingerprint: r.Fingerprint(), Keep: r.Keep, LastLoss: kv.Replies{Txn: tx}.LastLoss()}
+	saving := basket.Saving{Fingerprint: r.Fingerprint(), Keep: r.Keep, NamedLoss: kv.Replies{Txn: tx}.LastLoss()}
 	if saved, found := savedResult(tx, r.Key, &saving); found {
 		return saved.Result
 	}
@@ -36,7 +36,7 @@ func savedResult(tx *kv.Txn, request []byte, d *basket.Saving) (_ basket.Ruling,
 	if err := tx.TakeRefusal(); err != nil {
 		return basket.Ruling{Standing: basket.Superseded, Result: basket.Result{Error: err.Error()}}, true
 	}
-	result, outdated := readSaved(kv.Replies{Txn: tx}, saved, d.LastLoss)
+	result, outdated := readSaved(kv.Replies{Txn: tx}, saved, d.NamedLoss)
 	if outdated {
 		return basket.Ruling{Standing: basket.Outdated, Result: result}, found
 	}
@@ -48,7 +48,7 @@ func saveResult(tx *kv.Txn, request []byte, d *basket.Saving, result *basket.Res
 	if d.Keep > 0 {
 		var room [128]byte
 		replies := kv.Replies{Txn: tx}
-		when := dating{named: uint64(d.LastLoss), heard: uint64(replies.LastLoss())}
+		when := dating{named: uint64(d.NamedLoss), heard: uint64(replies.LastLoss())}
 		replies.Keep(request, d.Fingerprint, when.append(result.Append(room[:0])), d.Keep)
 	}
 }

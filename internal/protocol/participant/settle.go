@@ -35,12 +35,17 @@ const (
 	Release
 	// Applied goes to the home, which forgets a commit once it has this of every part.
 	Applied
+	// Discharge is the answer to that once the commit is forgotten. The part's remnant is then deleted.
+	Discharge
 )
 
 // Overdue returns the messages for a committed entry that IsUnsettled, and has been for too long.
 func Overdue(e table.Entry) (messages []Message) {
 	if note, isPart := e.PartNote(); isPart {
-		return []Message{{Kind: Ask, Part: basket.Settlement{Part: basket.ReadPartNote(note)}}}
+		return []Message{{Kind: Ask, Part: basket.Settlement{Part: basket.ReadPartNote(note).Part}}}
+	}
+	if note, isRemnant := e.RemnantNote(); isRemnant {
+		return []Message{{Kind: Applied, Part: basket.Settlement{Part: basket.ReadPartNote(note).Part}}}
 	}
 	for _, p := range CommittedParts(e) {
 		messages = append(messages, Message{Kind: Apply, Part: p})
@@ -79,6 +84,9 @@ func (m *Message) Run(tx *kv.Txn) {
 	case Release:
 		ReleasePart(tx, m.Part.Part)
 		return
+	case Discharge:
+		marks.RemnantsOf(tx).Delete(m.Part.ID[:])
+		return
 	}
 	decisions, id := marks.DecisionsOf(tx), m.Part.ID[:]
 	fate, note := decisions.Fate(id, m.Part.Generation)
@@ -91,9 +99,11 @@ func (m *Message) Run(tx *kv.Txn) {
 	case m.Kind == Ask:
 		m.answer = Release
 		Close(tx, m.Part.Attempt)
-		marks.Vouch(tx)
+		marks.NeedQuorum(tx)
+	case fate == marks.Uncommitted:
+		m.answer = Discharge
 	case listed >= 0 && len(commit.Parts) == 1:
-		decisions.Forget(id)
+		decisions.Forget(id, m.Part.Generation)
 	case listed >= 0:
 		commit.Parts = slices.Delete(commit.Parts, listed, listed+1)
 		decisions.Commit(id, commit.AppendNote(nil))
@@ -113,7 +123,7 @@ func (m *Message) Append(b []byte) []byte {
 
 // ReadMessage decodes what Message.Append wrote.
 func ReadMessage(r *codec.Reader) Message {
-	m := Message{Kind: Kind(r.UintUpTo(int(Applied))), Part: basket.ReadSettlement(r)}
+	m := Message{Kind: Kind(r.UintUpTo(int(Discharge))), Part: basket.ReadSettlement(r)}
 	m.From, m.Via, m.To = quorum.NodeID(r.Fixed()), quorum.NodeID(r.Fixed()), quorum.NodeID(r.Fixed())
 	r.Require(m.Kind != silence)
 	return m

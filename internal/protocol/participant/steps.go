@@ -30,7 +30,8 @@ func Open(tx *kv.Txn, request []byte, o *basket.Opening) basket.Ruling {
 	if !opened {
 		return basket.Ruling{Standing: basket.Deferred}
 	}
-	return basket.Ruling{Standing: basket.Begun, Generation: home.Generation(), Ticket: basket.Ticket{Epoch: tx.Epoch(), Number: number}}
+	return basket.Ruling{Standing: basket.Begun, Generation: home.Generation(), LastLoss: kv.Replies{Txn: tx}.LastLoss(),
+		Ticket: basket.Ticket{Epoch: tx.Epoch(), Number: number}}
 }
 
 // Keep renews an attempt's ticket.
@@ -46,12 +47,12 @@ func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 	switch fate, note := decisions.Fate(d.ID[:], d.Generation); {
 	case fate == marks.Committed:
 		return basket.Ruling{Standing: basket.Accepted, DecidedAt: basket.ReadCommitNote(note).DecidedAt}
-	case fate == marks.Lost && commits:
+	case commits && d.Generation < home.Generation():
 		return basket.Ruling{Standing: basket.Lost}
 	}
 	if ruling, turnedDown := turnDown(home, request, d); turnedDown {
 		if commits {
-			marks.Vouch(tx)
+			marks.NeedQuorum(tx)
 		}
 		return ruling
 	}
@@ -87,7 +88,7 @@ func isTooLate(home kv.Home, request []byte, d *basket.Decision, openedAt elapse
 }
 
 // Forget deletes a commit.
-func Forget(tx *kv.Txn, a basket.Attempt) { marks.DecisionsOf(tx).Forget(a.ID[:]) }
+func Forget(tx *kv.Txn, a basket.Attempt) { marks.DecisionsOf(tx).Forget(a.ID[:], a.Generation) }
 
 // Position returns the last write that has taken effect. Any later one has not been acknowledged or read yet.
 func Position(tx *kv.Txn) uint64 { return uint64(marks.PartsOf(tx).Basis().Committed) }
@@ -100,6 +101,12 @@ func Renew(tx *kv.Txn, p basket.Part) (committing bool) {
 // Leave gives up a part's place.
 func Leave(tx *kv.Txn, p basket.Part) { tx.TurnOf(p.Request(), p.Slot, 0).Leave() }
 
+// MayHaveLostItsHome reports whether data has been given up since an attempt's ticket. Its coordinator may then settle no part, since
+// an operator may be judging them as they stand. They ask the home, which answers as usual if it is sound.
+func MayHaveLostItsHome(tx *kv.Txn, a basket.Attempt) bool {
+	return a.LastLoss < (kv.Replies{Txn: tx}).LastLoss()
+}
+
 // ReleasePart takes a part's marks away, and puts back what they held.
 func ReleasePart(tx *kv.Txn, p basket.Part) { marks.PartsOf(tx).Settle(p.Name(), false, 0) }
 
@@ -107,12 +114,24 @@ func ReleasePart(tx *kv.Txn, p basket.Part) { marks.PartsOf(tx).Settle(p.Name(),
 // ensemble, so that whoever reads or watches the whole of that sees no half of the request. It returns how many of those it has
 // left, at the end, because they are huge.
 func ApplyPart(tx *kv.Txn, s basket.Settlement) (left int) {
-	parts, position := marks.PartsOf(tx), table.Seq(s.Position)
-	parts.Settle(s.Name(), true, position)
-	for ; len(s.With) > 0 && tx.Work()+table.MaxKeyBytes*len(tx.Changes()) < table.MaxWriteBytes; s.With = s.With[1:] {
-		s.Number = s.With[0]
-		parts.Settle(s.Name(), true, position)
+	applied, inAll := 0, 0
+	apply := func(p basket.Part) {
+		if note, found := marks.PartsOf(tx).Settle(p.Name(), true, table.Seq(s.Position)); found {
+			applied, inAll = applied+1, len(basket.ReadPartNote(note).Slots)
+		}
 	}
-	marks.Vouch(tx)
+	apply(s.Part)
+	for other := s.Part; len(s.With) > 0 && tx.Work()+table.MaxKeyBytes*len(tx.Changes()) < table.MaxWriteBytes; s.With = s.With[1:] {
+		other.Number = s.With[0]
+		apply(other)
+	}
+	if applied != inAll {
+		var note [64]byte
+		marks.RemnantsOf(tx).Leave(s.ID[:], basket.PartNote{Part: s.Part}.Append(note[:0]))
+	}
+	marks.NeedQuorum(tx)
 	return len(s.With)
 }
+
+// DischargePart has the remnant deleted that a part has left.
+func DischargePart(tx *kv.Txn, p basket.Part) { marks.RemnantsOf(tx).Discharge(p.ID[:]) }

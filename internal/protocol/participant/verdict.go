@@ -2,6 +2,7 @@ package participant
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -19,6 +20,32 @@ type Orphan struct {
 	Changes []Change
 	// CommitSurvives means that every part was prepared, and that the request very probably took effect.
 	CommitSurvives bool
+	// HasRemnant means that some part has been applied.
+	HasRemnant bool
+	// SoundSlots has those of its parts, marked or not, whose data has not been given up since it began.
+	SoundSlots []int
+}
+
+var (
+	errMustApply   = errors.New("a part of that request has been applied, so releasing the others would tear it; give the verdict apply")
+	errMustRelease = errors.New("a part of that request was never prepared or has been released, so applying the others would tear it; give the verdict release")
+)
+
+// Verdict returns one, unless it would leave the request applied in part. The Orphan must be gathered from every ensemble.
+//
+// A remnant stays until all the parts are applied. So if there is none, no part in a sound slot has been, and one that is not marked
+// there was never prepared or has been released. If all those are marked, either verdict is the same for all.
+func (o *Orphan) Verdict(apply bool) (Verdict, error) {
+	isMissing := func(slot int) bool {
+		return !slices.ContainsFunc(o.Parts, func(p basket.CommittedPart) bool { return p.Slot == slot })
+	}
+	switch {
+	case !apply && o.HasRemnant:
+		return Verdict{}, errMustApply
+	case apply && !o.HasRemnant && slices.ContainsFunc(o.SoundSlots, isMissing):
+		return Verdict{}, errMustRelease
+	}
+	return Verdict{Commit: o.Commit, Apply: apply}, nil
 }
 
 // Change is a kv.Intent for an operator to read. Its key and values are quoted, and a value is empty if there is no key.
@@ -29,23 +56,30 @@ type Change struct {
 }
 
 // AttemptOf returns that of an entry which IsUnsettled.
-func AttemptOf(e table.Entry) basket.Attempt { return commitOf(e).Attempt }
-
-// commitOf returns the attempt of such an entry, with the part if it is a part.
-func commitOf(e table.Entry) basket.Commit {
+func AttemptOf(e table.Entry) basket.Attempt {
 	if note, isPart := e.PartNote(); isPart {
-		p := basket.ReadPartNote(note)
-		return basket.Commit{Attempt: p.Attempt, Parts: []basket.CommittedPart{{PartID: p.PartID}}}
+		return basket.ReadPartNote(note).Attempt
+	}
+	if note, isRemnant := e.RemnantNote(); isRemnant {
+		return basket.ReadPartNote(note).Attempt
 	}
 	note, _ := e.CommitNote()
-	return basket.Commit{Attempt: basket.ReadCommitNote(note).Attempt}
+	return basket.ReadCommitNote(note).Attempt
 }
 
-// DoubtOf describes such an entry of a table.
-func DoubtOf(e table.Entry, keys *table.Table) Orphan {
-	d := Orphan{Commit: commitOf(e)}
-	if d.CommitSurvives = len(d.Parts) == 0; d.CommitSurvives {
+// DoubtOf describes such an entry of a table, given the present generation of each slot.
+func DoubtOf(e table.Entry, keys *table.Table, generationOf func(slot int) uint32) Orphan {
+	d := Orphan{Commit: basket.Commit{Attempt: AttemptOf(e)}, CommitSurvives: e.Form() == table.CommitForm, HasRemnant: e.Form() == table.RemnantForm}
+	note, isPart := e.PartNote()
+	if !isPart {
 		return d
+	}
+	part := basket.ReadPartNote(note)
+	d.Parts = []basket.CommittedPart{{PartID: part.PartID}}
+	for _, slot := range part.Slots {
+		if generationOf(int(slot)) <= max(d.Generation, d.LastLoss) {
+			d.SoundSlots = append(d.SoundSlots, int(slot))
+		}
 	}
 	for _, intent := range marks.IntentsOf(e, keys) {
 		d.Changes = append(d.Changes, Change{strconv.Quote(string(intent.Old.Key)), excerpt(intent.Old), excerpt(intent.New), timerChange(intent)})
@@ -103,12 +137,15 @@ func Gather(doubts []Orphan) (joined []Orphan) {
 			}
 		}
 		whole.Changes, whole.CommitSurvives = append(whole.Changes, d.Changes...), whole.CommitSurvives || d.CommitSurvives
+		if whole.HasRemnant = whole.HasRemnant || d.HasRemnant; whole.SoundSlots == nil {
+			whole.SoundSlots = d.SoundSlots
+		}
 	}
 	return joined
 }
 
 // A Verdict is an operator's word on a Doubt, as a kv.Op for its home, where the parts' questions then find it. To apply, it
-// must have the parts of every ensemble, since any other is released.
+// must have the parts of every ensemble, since any other is released. Without parts, it only has a commit and remnants deleted.
 type Verdict struct {
 	basket.Commit
 	Apply bool
@@ -121,13 +158,11 @@ func (v *Verdict) Run(tx *kv.Txn) {
 	tx.Urge(kv.Settling)
 	decisions := marks.DecisionsOf(tx)
 	fate, _ := decisions.Fate(v.ID[:], v.Generation)
-	v.Contradicted = fate != marks.Lost && v.Apply != (fate == marks.Committed)
+	v.Contradicted = fate != marks.Lost && len(v.Parts) > 0 && v.Apply != (fate == marks.Committed)
 	switch {
 	case fate != marks.Lost:
-	case !v.Apply:
+	case !v.Apply || len(v.Parts) == 0:
 		decisions.Dismiss(v.ID[:])
-	case len(v.Parts) == 0:
-		decisions.Forget(v.ID[:])
 	default:
 		decisions.Commit(v.ID[:], v.AppendNote(nil))
 	}

@@ -46,7 +46,7 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	isBehind := passes && b.turn().Ahead > 0
 	if passes && !isBehind {
 		var note [64]byte
-		vote.Lasts = parts.Mark(before, p.Name(), p.AppendNote(note[:0]), keysOf(make([][]byte, 0, 16), clauses), p.Age.Microseconds())
+		vote.Lasts = parts.Mark(before, p.Name(), basket.PartNote{Part: p.Part, Slots: p.Slots}.Append(note[:0]), keysOf(make([][]byte, 0, 16), clauses), p.Age.Microseconds())
 	}
 	if isBehind || tx.Blocked() {
 		vote = b.wait(basket.Vote{Busy: true})

@@ -32,6 +32,8 @@ const (
 	CommitForm
 	AbortForm
 	notedAbsentMarkForm
+	// RemnantForm shows that a request across slots has been applied here, for as long as it may not have been elsewhere.
+	RemnantForm
 )
 
 func (k Kind) formOf(value []byte) Form {
@@ -111,6 +113,8 @@ func (e Entry) Shown() (Entry, bool) {
 // Records sums up the entries of a table that are not Plain.
 type Records struct {
 	entries, unseen int32
+	// Remnants counts those, which take no part in any budget. There is one at most for each request that is being applied.
+	Remnants int32
 	// Saved and Marked are about how much memory the entries of those kinds need. Reserved is a part of Saved.
 	Saved, Marked, Reserved int64
 }
@@ -121,20 +125,22 @@ func (r *Records) count(sign, keyBytes int, value []byte, kind Kind) {
 	if kind.formOf(value) >= Unseen {
 		r.unseen += int32(sign)
 	}
-	switch kind {
-	case Saved:
+	switch {
+	case kind.formOf(value) == RemnantForm:
+		r.Remnants += int32(sign)
+	case kind == Saved:
 		bytes := int64(sign) * charge(keyBytes, len(value))
 		if r.Saved += bytes; kind.formOf(value).usesReserve() {
 			r.Reserved += bytes
 		}
-	case Marked:
+	case kind == Marked:
 		r.Marked += int64(sign) * charge(keyBytes, addedBytes(Entry{Value: value, Kind: kind}))
 	}
 }
 
 // Charge returns how much of the budget for saved replies and marks an entry takes.
 func (e *Entry) Charge() int64 {
-	if e.Kind != Saved && e.Kind != Marked {
+	if e.Kind != Saved && e.Kind != Marked || e.Form() == RemnantForm {
 		return 0
 	}
 	return charge(len(e.Key), addedBytes(*e))

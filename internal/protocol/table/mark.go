@@ -94,5 +94,13 @@ func (e *Entry) PartNote() ([]byte, bool) {
 	return r.Bytes(), e.Form() == PartForm
 }
 
-// IsUnsettled reports whether the entry is a part or a commit. Its leader must see to it if it stays for long.
-func (e *Entry) IsUnsettled() bool { return e.Form() == PartForm || e.Form() == CommitForm }
+// RemnantNote returns the note of a remnant's entry, or false for any other entry.
+func (e *Entry) RemnantNote() ([]byte, bool) {
+	r := e.Fields()
+	return r.Rest(), e.Form() == RemnantForm
+}
+
+// IsUnsettled reports whether the entry is a part, a commit or a remnant. Its leader must see to it if it stays for long.
+func (e *Entry) IsUnsettled() bool {
+	return e.Form() == PartForm || e.Form() == CommitForm || e.Form() == RemnantForm
+}

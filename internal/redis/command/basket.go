@@ -121,13 +121,15 @@ func renew(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	return err
 }
 
-func leave(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
-	p, err := readPart(args)
-	if err == nil {
-		participant.Leave(tx, p)
-		out.Text("")
+func ofPart(step func(*kv.Txn, basket.Part)) execFunc {
+	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
+		p, err := readPart(args)
+		if err == nil {
+			step(tx, p)
+			out.Text("")
+		}
+		return err
 	}
-	return err
 }
 
 func position(tx *kv.Txn, _ Args, out *wire.Output) *wire.Error {
@@ -159,7 +161,11 @@ func apply(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	s, err := decode(args, basket.ReadSettlement, func(s *basket.Settlement) int { return s.Slot })
 	if err == nil {
 		marks.PartsOf(tx).CheckKey(s.Name(), args[1])
-		out.Bulk(codec.AppendUint(nil, participant.ApplyPart(tx, s)))
+		applies, left := !participant.MayHaveLostItsHome(tx, s.Attempt), 0
+		if applies {
+			left = participant.ApplyPart(tx, s)
+		}
+		out.Bulk(codec.AppendUint(codec.AppendBool(nil, applies), left))
 	}
 	return err
 }
@@ -168,7 +174,9 @@ func release(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	p, err := readPart(args)
 	if err == nil {
 		marks.PartsOf(tx).CheckKey(p.Name(), args[1])
-		participant.ReleasePart(tx, p)
+		if !participant.MayHaveLostItsHome(tx, p.Attempt) {
+			participant.ReleasePart(tx, p)
+		}
 		out.Text("")
 	}
 	return err

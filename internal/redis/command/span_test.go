@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
@@ -32,6 +33,7 @@ func (l *leader) begin(line string, seed int) *spanning {
 	if err != nil {
 		l.t.Fatalf("%s: %v", line, err)
 	}
+	r.Ensembles = 2
 	s := &spanning{Coordinator: basket.NewCoordinator(r, [16]byte{14: byte(seed >> 8), 15: byte(seed)}, time.Minute), line: line}
 	s.steps = s.Start()
 	return s
@@ -410,9 +412,29 @@ func TestRequestsAcrossSlotsTakeEffectWholeAtTheirDecisions(t *testing.T) {
 
 func TestThePartsInOneEnsembleAreAppliedTogether(t *testing.T) {
 	l := newLeader(t)
-	s := l.upTo(basket.ApplyCommand, l.begin("MSET a 1 b 1", 1))
+	s := l.upTo(basket.ApplyCommand, l.begin("MSET b 1 c 1", 1))
 	l.serve(s.takeStep(0))
-	l.expect("MGET a b => 1 1")
+	l.expect("MGET b c => 1 1")
+}
+
+func TestHugePartsInOneEnsembleAreAllAppliedBeforeTheirCommitIsForgotten(t *testing.T) {
+	l, line, keys := newLeader(t), "MSET", "EXISTS"
+	for i := 0; strings.Count(keys, " ") < 12; i++ {
+		if slot.Of(fmt.Sprint(i)) < slot.Count/2 {
+			line, keys = line+fmt.Sprint(" ", i, " ", "x"), keys+fmt.Sprint(" ", i)
+		}
+	}
+	for i := range 20 {
+		for j := range 500 {
+			line += fmt.Sprintf(" {%s}%d x", strings.Fields(keys)[1+i%12], 500*i+j)
+		}
+	}
+	s := l.upTo(basket.ApplyCommand, l.begin(line, 1))
+	first := s.takeStep(0)
+	s.hear(first, l.serve(first))
+	l.expect(keys + " => blocked")
+	l.upTo(basket.ForgetCommand, s)
+	l.expect(keys + " => :12")
 }
 
 func TestACheckOnABusyPoolDoesNotGiveWayToItself(t *testing.T) {

@@ -12,6 +12,8 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [no-watch](no-watch.md) | why `WATCH` is always refused |
 | [heartbeats-dated-by-arrival](heartbeats-dated-by-arrival.md) | why four seeds made holds late, and when a heartbeat may set a follower's clock |
 | [crowds-of-subscribers](crowds-of-subscribers.md) | admitting 2,000 subscribers to one watch; who pays for a new one |
+| [tickets-and-positions](tickets-and-positions.md) | baskets without reservations, stored aborts or placing; which version a key gets; what a refusal needs |
+| [remnants](remnants.md) | no verdict tears a basket, at no further write |
 | [three-packages](three-packages.md) | splitting `kv` into the table, transactions and marks; why two caps on size were removed |
 | [prefer-and-rebalance](prefer-and-rebalance.md) | two commands that could undo each other; a fence that goes by what a command changes |
 | [logbook](logbook.md) | a hold could end early on a clone of its machine; why only the machine's memory can tell |
@@ -126,7 +128,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W14](w14-declarations-by-hand.md) | a declaration by hand was lost with its connection (partly open) |
 | [W14 and L12](w14-shared-connections.md) | the other ways to lose a watch (partly open) |
 | [W18](w18-delays-of-the-node.md) | a node took its own delay for the end of a pipeline, and why nodes still redirect |
-| [W30 and L5](w30-lost-decisions.md) | a refused request was applied when its home was lost (partly open) |
+| [W30 and L5](w30-lost-decisions.md) | a refused request was applied when its home was lost (closed by remnants) |
 | [W31](w31-moves-that-had-finished.md) | a new root called off moves that the old one had finished |
 | [W32](w32-asyncio-loses-its-watch.md) | redis.asyncio lost its watch when a read was cancelled |
 | [W33](w33-health-checks-lose-a-watch.md) | redis-py with health checks lost its watch |
@@ -216,6 +218,8 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S53](s53-sound-log-called-damaged.md) | the scrubber called a sound log damaged |
 | [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk |
 | [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (open only beside 0.3.0) |
+| [S54](s54-no-room-for-the-echo.md) | a directory of 0.3.0 did not start on a full disk (partly open) |
+| [S55](s55-baskets-starve-subscribers.md) | overlapping baskets starve subscribers (fixed in 0.5.0) |
 | [S55](s55-new-pools-starve-subscribers.md) | baskets that made pools starved subscribers |
 | [S60](s60-logins-that-are-always-late.md) | a gateway's queue of logins never recovered |
 | [S61](s61-stuck-marks-stop-scans.md) | a stuck basket stopped scans and scripts of other slots |
@@ -238,7 +242,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S83](s83-hung-up-baskets.md) | a hung-up caller's baskets held up their seats |
 | [S84](s84-founders-left-out-for-too-long.md) | init failed because a busy founder was left out for too long |
 | [S85](s85-a-copy-for-each-pool.md) | one basket with many takes stalled a node's subscribers |
-| [S86](s86-a-slow-home-and-a-subscriber.md) | a subscriber fails baskets whose home is slow (open) |
+| [S86](s86-a-slow-home-and-a-subscriber.md) | a subscriber fails baskets whose home is slow (fixed in 0.5.0) |
 | [S87](s87-short-timeouts-silence-subscribers.md) | short timeouts silence subscribers (open) |
 | [The last audit](last-audit.md) | a verdict on each promise |
 | [R27](r27-first-timers-across-slots.md) | a full cluster gave no key its first timer across slots |

@@ -5,7 +5,7 @@ var basketBugs = []mutant{
 	{"command-reply-can-be-replaced", "an ordinary write replaces a saved reply",
 		[]edit{{"protocol/kv", "tx.refuse(errReplyKey)", "tx.change(e)"}}},
 	{"command-commit-after-a-timer", "a request across slots takes effect after a key that it has read was due",
-		[]edit{{"protocol/participant", "cmp.Or(d.Within, marks.TicketLife)", "cmp.Or(0*d.Within, marks.TicketLife)"}}},
+		[]edit{{"protocol/participant", "cmp.Or(d.Within, kv.TicketLife)", "cmp.Or(0*d.Within, kv.TicketLife)"}}},
 	{"command-refusal-saved-late", "a refusal is saved after its cause has been seen to go",
 		[]edit{{"protocol/basket", "(c.underTicket || c.request.Keep == 0)", "true"}}},
 	{"command-reply-of-another-request", "a different request under a used key runs as if the key were fresh",

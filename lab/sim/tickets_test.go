@@ -186,6 +186,19 @@ func TestARequestThatGetsNowhereDoesNotKeepItsKeyLocked(t *testing.T) {
 	})
 }
 
+func TestNoTicketCanBeKeptForEver(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		c, _ := s.coordinate("CAS.DO b SET a ann", 1)
+		keep := slices.Concat(c.Renew(), c.Renew())[0]
+		for began := s.now; s.now-began < 11*time.Second; s.pass(basket.RenewEvery) {
+			s.answer(keep)
+			s.require(s.now-began > 9*time.Second || s.isLocked("b"), "the ticket lapses although it is renewed")
+		}
+		s.require(!s.isLocked("b"), "the key is still locked")
+	})
+}
+
 func TestARequestWhosePrepareGoesUnheardKeepsNoKeys(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, _ []*node) {

@@ -62,6 +62,9 @@ type ticket struct {
 	lapse
 }
 
+// TicketLife is for how many microseconds a ticket can be renewed, and its attempt may commit.
+const TicketLife = 10_000_000
+
 // Beyond mostTicketBytes, attempts must wait.
 const mostTicketBytes, bytesPerTicket = 32 << 20, 200
 
@@ -229,7 +232,7 @@ func (ts *Tickets) Note(tx *Txn) {
 		ts.drop(t)
 		ts.open(tx)
 	case keepsTicket:
-		if t != nil {
+		if t != nil && tx.basis.Now.Elapsed-t.openedAt < TicketLife {
 			t.renew(last)
 		}
 	case dropsTicket:

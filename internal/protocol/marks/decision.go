@@ -15,9 +15,6 @@ type Decisions struct{ kv.Raw }
 // DecisionsOf returns that view.
 func DecisionsOf(tx *kv.Txn) Decisions { return Decisions{kv.Raw{Txn: tx}} }
 
-// TicketLife is how many microseconds an attempt may take at most, from its ticket to its decision.
-const TicketLife = 10_000_000
-
 // Fate is what is stored of an attempt.
 type Fate uint8
 

@@ -211,7 +211,7 @@ func (ps Parts) endedWhileMarked(e table.Entry) bool {
 }
 
 // longestAttempt is a ticket's life, and a margin for the rates of two clocks.
-const longestAttempt = TicketLife + TicketLife/10
+const longestAttempt = kv.TicketLife + kv.TicketLife/10
 
 // holdDate is for each request that makes a mark, or joins it.
 func holdDate(m *table.Mark, b *kv.Basis) {

@@ -48,7 +48,7 @@ type dating struct {
 
 func readDating(r *codec.Reader) dating { return dating{r.Uint(), r.Uint(), r.Uint() != 0} }
 
-// append leaves out what is usually zero. Release 0.3 reads only named.
+// append leaves out what is usually zero.
 func (d dating) append(b []byte) []byte {
 	if b = codec.AppendUint(b, d.named); d.heard > d.named || d.passed {
 		b = codec.AppendBool(codec.AppendUint(b, d.heard), d.passed)

@@ -82,7 +82,7 @@ func turnDown(home kv.Home, request []byte, d *basket.Decision) (_ basket.Ruling
 // do not overlap for ever, none that overlaps an earlier one may cross from one period into the next.
 func isTooLate(home kv.Home, request []byte, d *basket.Decision, openedAt elapsed.Time) bool {
 	if len(d.Parts) > 0 {
-		return int64(home.Elapsed()-openedAt) >= min(cmp.Or(d.Within, marks.TicketLife), marks.TicketLife)
+		return int64(home.Elapsed()-openedAt) >= min(cmp.Or(d.Within, kv.TicketLife), kv.TicketLife)
 	}
 	return openedAt>>d.PeriodBits != home.Elapsed()>>d.PeriodBits && home.OverlapsRefusal() && home.IsWatched(request)
 }

@@ -22,7 +22,7 @@ The simulator counted these, for a request whose key is in an ensemble of its ow
 
 A watched caller waits for two commits, where it waited for four.
 
-BENCH
+The rate of baskets has not been measured yet. An unwatched winner makes no fewer writes, its open now takes the lane's lock, and it has more reads, so expect that to be a little lower.
 
 ## Which version a key gets
 

@@ -20,6 +20,7 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 var (
@@ -158,12 +159,12 @@ func foundWithUser(t *testing.T, cfg devcluster.Config) {
 
 // dialNodes returns a client that knows the leaders, and a connection to each node.
 func dialNodes(t *testing.T, c *devcluster.Cluster) (*client.Client, map[string]*redis.Client) {
-	routes, err := client.Dial(t.Context(), client.Options{Addrs: c.Addrs()})
+	routes, err := client.Dial(t.Context(), client.Options{Addrs: c.Address()})
 	devtest.Must(t, err)
 	t.Cleanup(func() { routes.Close() })
 	nodes := map[string]*redis.Client{}
 	for _, addr := range c.Addrs() {
-		nodes[addr] = redis.NewClient(&redis.Options{Addr: addr})
+		nodes[addr] = redis.NewClient(&redis.Options{Addr: c.Name() + "@" + addr, Dialer: workload.Dial})
 		t.Cleanup(func() { nodes[addr].Close() })
 	}
 	return routes, nodes

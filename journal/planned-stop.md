@@ -14,7 +14,7 @@ A node that finds a stamp below 3 checks its whole store, asks up to eight other
 | Commands | They look at `/healthz` first. Old ones are known by their JSON content type and Go's default agent. | New paths would break monitors, and a required header every script. |
 | A member that is silent | It is taken to have stopped. | [Waiting for it](l36-a-paused-node-of-02.md) lets one dead machine stop the upgrade. |
 
-Since the two sides exchange nothing, an old node that wakes is beyond a cut in the network. Whichever side has an ensemble's majority serves it, and the other does not. So L36's first half needs no detection.
+Since the two sides exchange nothing, an old node that wakes is beyond a cut in the network. Whichever side has an ensemble's majority serves it, and the other does not. So L36's first half needs no detection. The test with two old nodes of three found one hole: a command that looks for the better side of a partition asked that side without checking its release, and showed the old nodes' status. It now counts them as running, and uses none.
 
 Its second half was that 0.1 and 0.2 reserved no room for confirms. A conversion is now refused, with the figure that would do, if the memory or the disk would be overfull. It is not refused if they would only be full, since confirms go on then. For S54, the stamp may take ballast, and without any both it and a missing echo wait for room as a commit does. R29 needs a finalize, which this release never has. In a later one, a follower that is out of reach stops with a clear error, and what it has saved restores whole.
 

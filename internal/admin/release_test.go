@@ -45,3 +45,13 @@ func TestACommandPassesOverANodeOfAnOlderRelease(t *testing.T) {
 		t.Errorf("it chose %s: %v", c.addrs[0], err)
 	}
 }
+
+func TestTheStatusIsNeverThatOfOlderNodesThatStillServe(t *testing.T) {
+	type says = map[string]any
+	older := &says{"member": true, "cluster": "1", "id": "2", "available": true, "revision": 9, "ensembles": says{"serving": 8}, "root": says{"leader": "n2"}}
+	upgraded := &says{"member": true, "cluster_versions": compat.Release, "cluster": "1", "id": "1", "revision": 3,
+		"nodes": []says{{"name": "n2", "id": "2", "addr": fakeNode(t, &older)}}}
+	if s, err := clientOf(t, fakeNode(t, &upgraded)).Status(t.Context(), false); err != nil || s.Revision != 3 {
+		t.Errorf("the status is %+v: %v", s, err)
+	}
+}

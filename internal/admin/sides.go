@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"net/url"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -139,7 +141,11 @@ func (c *Client) bestSide(ctx context.Context, first *Status, details bool) *Sta
 	ask := func(at address.Address) *Status {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
+		// A node of an older release counts as running, but its side is never the one to use.
 		s := new(Status)
+		if errors.Is(probe(ctx, c.caller, at, true), compat.ErrRelease) {
+			return nil
+		}
 		if c.caller.Call(ctx, at.HTTP(), statusQuery(details, running), nil, s) != nil || s.Cluster != first.Cluster {
 			return nil
 		}

@@ -79,7 +79,7 @@ func (m mixed) run(args ...string) string {
 
 func (m mixed) runNext(args ...string) {
 	m.t.Helper()
-	if out, err := exec.CommandContext(m.ctx(), next(m.t), append(args, "--addr", strings.Join(m.Addrs(), ","))...).CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(m.ctx(), next(m.t), append(args, "--addr", m.Address()[0])...).CombinedOutput(); err != nil {
 		m.t.Fatalf("%v: %v\n%s", args, err, out)
 	}
 }
@@ -150,7 +150,7 @@ func (m mixed) sell() (stop func()) {
 	over, end := context.WithCancel(context.Background())
 	selling, begin := context.WithCancel(context.Background())
 	sale := onsale.Defaults()
-	sale.Connect = onsale.Tutti(client.Options{Addrs: m.Addrs(), Timeout: time.Minute, StartWithin: 2 * time.Second})
+	sale.Connect = onsale.Tutti(client.Options{Addrs: m.Address(), Timeout: time.Minute, StartWithin: 2 * time.Second})
 	sale.Seats, sale.Reads, sale.Writes, sale.Stop = 30_000, 500, 500, over.Done()
 	sale.Progress = func(time.Duration, onsale.Summary) { begin() }
 	var load sync.WaitGroup
@@ -302,7 +302,7 @@ func TestAnInterruptedFinalizeEndsByItself(t *testing.T) {
 
 // follow returns once that release's command has saved a cut.
 func (m mixed) follow(release build, dir string) *exec.Cmd {
-	cmd := exec.CommandContext(m.ctx(), release(m.t), "backup", dir, "--follow", "--addr", m.Addrs()[0])
+	cmd := exec.CommandContext(m.ctx(), release(m.t), "backup", dir, "--follow", "--addr", m.Address()[0])
 	awaitFirstCut(m.t, cmd)
 	return cmd
 }
@@ -377,6 +377,7 @@ func TestNodesOfEitherReleaseJoinAndBackupsKeepTheirVersion(t *testing.T) {
 	m.installed[0] = next(t)
 	devtest.Must(t, m.Node("n0").Restart(m.ctx()))
 	m.runNext("restore", after, "--peers", "1")
+	_, _ = m.Admin(m.ctx(), "status") // It gives the name, and fails while the cluster is closed.
 	m.run("open")
 	m.reaches(admin.Finalized, tomorrow)
 	compare(t, connect(t, m.Cluster), want, false)

@@ -30,6 +30,8 @@ var ticketBugs = []mutant{
 		[]edit{{"protocol/participant", "{ homeOf(tx, a).Keep() }", "{}"}}},
 	{"ticket-holds-a-cancel-up", "a cancel waits for a coordinator that has died",
 		[]edit{{"protocol/kv", "r.revokeTicket(request)", ""}}},
+	{"ticket-strands-a-snapshot", "a second subscriber waits for a snapshot that has been finished already",
+		[]edit{{"protocol/watch", " || waits && !slices.Contains(t.unfinished, t.recent)", ""}}},
 	{"tickets-leak", "a deposed leader keeps the memory of its tickets",
 		[]edit{{"protocol/ensemble", "m.lead.tickets.Dismiss()", ""}}},
 	{"queue-leaks", "a deposed leader keeps the memory of its queue",

@@ -407,3 +407,15 @@ func TestACancelWaitsForNoTicketAndEndsItsAttempt(t *testing.T) {
 		s.require(!known, "the attempt has outlived the cancellation")
 	})
 }
+
+func TestASecondWatcherGetsItsSnapshotAlthoughATicketHasComeSinceTheFirsts(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		s.watchRow().history()
+		_, finish := s.coordinate("CAS.DO {b}request DEL a", 1)
+		second := s.watchRow()
+		second.history()
+		finish(stepsInAll)
+		s.require(second.history() == "[][request]", "the second watcher has had %s", second.history())
+	})
+}

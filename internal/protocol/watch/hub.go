@@ -323,7 +323,8 @@ func (h *Hub) start(r *record) {
 		return t.backlog != nil || !slices.ContainsFunc(e.Keys, func(key string) bool { return strings.HasPrefix(key, q.prefix) })
 	})
 	waits := t.backlog != nil || len(doubts) > 0
-	if t.recent == nil || t.recent.seq != r.seq {
+	// A ticket begins a backlog without a write, so a snapshot of the same write may have been finished before that.
+	if t.recent == nil || t.recent.seq != r.seq || waits && !slices.Contains(t.unfinished, t.recent) {
 		t.recent = &snapshot{ensemble: f.Ensemble, seq: r.seq, prefix: q.prefix, keys: r.snapshot, takenAt: r.takenAt, small: r.small}
 		if waits {
 			t.unfinished = append(t.unfinished, t.recent)

@@ -61,10 +61,11 @@ func savedReplies(s *story) {
 		c.says("ERR", "POOL.TAKE %sp %[1]sa 3", k)
 		c.says("ERR", "POOL.TAKE %sp %[1]sb 1 OF 6", k)
 		for _, command := range meddling {
-			c.says("ERR", command, k+"a")
+			c.says("GUARDED", command, k+"a")
 			c.says("ERR", command, k+"p")
 		}
-		c.says("ERR", "PEXPIREAT %sa %d", k, time.Now().UnixMilli()+anHour)
+		c.says("ERR", "SET %sa 9 IFEQ 2", k)
+		c.says("ERR", "PEXPIREAT %sa %d XX", k, time.Now().UnixMilli()+anHour)
 		c.says("ERR", "DEL %sp", k)
 		c.says("OK", "POOL.SET %sp 1", k)
 		c.says("[1 2 0]", "POOL.GET %sp", k)
@@ -79,12 +80,22 @@ func savedReplies(s *story) {
 	dialogue{s.nodes[0], "P113"}.says("CROSSSLOT", "CAS.DO r SET a 1 SET b 1")
 	c := dialogue{s.gates[0], "P118"}
 	c.says("[1 ...", "CAS.DO r SET a 1 SET b 1")
-	for _, command := range []string{"CAS.DO r SET a 2 SET b 2", "DEL a r", "MSET a 2 r 2", "MSET a 2 {g0}a 9", "DEL a {g0}p", "CAS.DO r2 DEL a SET {g0}a 9"} {
+	c.says("OK", "SET c 1")
+	for _, command := range []string{"CAS.DO r SET a 2 SET b 2", "DEL c r", "MSET c 2 r 2", "DEL c {g0}p", "CAS.DO r2 IFEQ a 1 DEL a SET {g0}a 9"} {
 		c.says("ERR", "%s", command)
-		c.says("[1 1 2]", "MGET a b {g0}a")
+		c.says("[1 1 1 2]", "MGET a b c {g0}a")
 	}
-	x := ask(0, c.Proc, append([]string{"DEL", "a"}, seats("slot", 64)...)...)
-	expect("P17", codeOf(x) != "" && ask(time.Second, c.Proc, "GET", "a") == "1", "in %s, a DEL of 65 slots got %v", s.name, x)
+	c.ids = "P136"
+	for _, command := range []string{"DEL c a", "MSET c 2 {g0}a 9", "PEXPIRE b 1", "ONCE {b}r DEL b", "CAS.DO r3 IFEQ c 1 DEL a"} {
+		c.says("GUARDED", "%s", command)
+		c.says("[1 1 1 2]", "MGET a b c {g0}a")
+	}
+	c.ids = "P137"
+	c.says("[1 ...", "CAS.CANCEL r")
+	c.says("<nil>", "CAS.CANCEL late")
+	c.says("CANCELLED", "CAS.DO late IFEQ a 1 DEL a DEL b")
+	x := ask(0, c.Proc, append([]string{"DEL", "c"}, seats("slot", 64)...)...)
+	expect("P17", codeOf(x) != "" && ask(time.Second, c.Proc, "GET", "c") == "1", "in %s, a DEL of 65 slots got %v", s.name, x)
 }
 
 // fullBaskets has losers use up the room for saved replies, and then fills the cluster. Open baskets can still be confirmed and released.
@@ -131,6 +142,7 @@ func fullBaskets(s *story) {
 	parallel(10, 1, finish)
 	s.fill()
 	hold("OOM", baskets)
+	dialogue{c.Proc, "P137"}.says("<nil>", "CAS.CANCEL unsent")
 	c.says("0", "EXISTS a%d b%[1]d {floor}%[1]d hold%[1]d", baskets)
 	powerCut(s.nodes...)
 	start(s.nodes...)

@@ -19,7 +19,7 @@ func (c dawdler) Write(b []byte) (int, error) { nap(0, 25); return c.Conn.Write(
 
 // lastMoments confirms one seat of a hold just as that ends, together with a write in another slot.
 // A reader who has seen the hold's other seat gone, and that write not yet made, must have seen the last of it.
-// Some requests only guard the first seat, which must then not be seen without the other.
+// Some requests only check the first seat, which must then not be seen without the other.
 func (m *market) lastMoments() {
 	slow, err := client.Dial(context.Background(), client.Options{Addrs: []string{m.address(m.addrs())}, Password: login.password, Timeout: patience,
 		Dial: func(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -29,7 +29,7 @@ func (m *market) lastMoments() {
 	must(err)
 	for range 4 {
 		loop(func() {
-			s, px, onlyGuards := m.newStall(), 40+rand.Int64N(60), rand.IntN(3) == 0
+			s, px, onlyChecks := m.newStall(), 40+rand.Int64N(60), rand.IntN(3) == 0
 			basket := func(clauses func(id int64) []clause) *move {
 				mv := &move{deal: &deal{id: newID(0), writes: true, home: s.tag(7)}, command: "CAS.DO"}
 				mv.clauses, s.moves = clauses(mv.id), append(s.moves, mv)
@@ -41,7 +41,7 @@ func (m *market) lastMoments() {
 			}
 			hold := basket(func(id int64) []clause { return []clause{{"SET", 0, id, px}, {"SET", 1, id, px}} })
 			confirm := basket(func(id int64) []clause {
-				if onlyGuards {
+				if onlyChecks {
 					return []clause{{"IFEQ", 0, hold.id, 0}, {"SET", 2, id, 0}}
 				}
 				return []clause{{"IFEQ", 0, hold.id, 0}, {"SET", 0, id, 0}, {"SET", 2, id, 0}}
@@ -50,7 +50,7 @@ func (m *market) lastMoments() {
 			var wg sync.WaitGroup
 			wg.Go(func() { confirm.send(goClient{slow, "~", []time.Duration{d(3000)}}) })
 			time.Sleep(time.Duration(began + (px+2)*ms - now()))
-			if onlyGuards {
+			if onlyChecks {
 				s.read(0, 1).send(m.steady)
 			}
 			s.read(1, 2).send(m.steady)

@@ -90,14 +90,17 @@ func (o *Op) writes() bool { return slices.ContainsFunc(o.M, Micro.writes) }
 
 // rules change what is demanded. The zero value demands what is promised; the others show which promise a history breaks.
 type rules struct {
-	unsettled                              func(*Op) bool // these unknown outcomes need not be final
-	refused                                func(*Op) bool // these requests may have applied after all
-	skip                                   func(*Op) bool
-	early, late, torn, reused, ownTimeouts bool
+	unsettled                                         func(*Op) bool // these unknown outcomes need not be final
+	refused                                           func(*Op) bool // these requests may have applied after all
+	skip                                              func(*Op) bool
+	early, late, torn, reused, ownTimeouts, unguarded bool
 }
 
 // A key's version is -1 until a reply has shown it. Its timer ends between lo and hi; keys with the same lo end together.
-type key struct{ val, ver, floor, lo, hi int64 }
+type key struct {
+	val, ver, floor, lo, hi int64
+	guarded                 bool
+}
 type state struct {
 	k   [NK]key
 	now int64 // a time that must have passed, because a timer has ended
@@ -114,16 +117,18 @@ func run(s state, o timed) (state, bool) {
 	known := o.Out == OK
 	var seen [NK]int64
 	var wrote [NK]bool
-	var one int64 // a request is one write, with one version
+	var one int64          // a request is one write, with one version
+	var blind, barred bool // the command in hand names no version or value; such a one has changed a guarded key
 	put := func(i int, v, px int64) {
 		k := &s.k[i]
+		barred = barred || blind && k.guarded
 		k.val, k.ver, k.lo, k.hi, wrote[i] = v, -1, 0, 0, true
 		if px > 0 {
 			k.lo, k.hi = o.Call+px*ms, latestEnd(o.Call, o.end, px*ms)
 		}
 	}
 	keep := func(i int, v int64, timer key) { put(i, v, 0); s.k[i].lo, s.k[i].hi = timer.lo, timer.hi }
-	del := func(i int) { s.k[i] = key{floor: s.k[i].floor} }
+	del := func(i int) { barred, s.k[i] = barred || blind && s.k[i].guarded, key{floor: s.k[i].floor} }
 	learn := func(i int, v int64) bool {
 		k := &s.k[i]
 		if k.ver == -1 {
@@ -145,6 +150,7 @@ func run(s state, o timed) (state, bool) {
 		var want int64
 		var vals []int64
 		k0 := s.k[m.K[0]]
+		blind = m.Op != "casset" && m.Op != "casdel" && m.Cond != "IFEQ" && !o.unguarded
 		cond := func(k key) bool {
 			switch m.Cond {
 			case "NX":
@@ -236,6 +242,7 @@ func run(s state, o timed) (state, bool) {
 		case "casset":
 			if match {
 				for _, i := range m.K {
+					s.k[i].guarded = true
 					if put(i, m.V, m.PX); known && (r.N == 0 || !learn(i, r.N)) {
 						return s, false
 					}
@@ -251,7 +258,7 @@ func run(s state, o timed) (state, bool) {
 		default:
 			panic(m.Op)
 		}
-		if known && (want != r.N || !slices.Equal(vals, r.Vals)) {
+		if barred || known && (want != r.N || !slices.Equal(vals, r.Vals)) {
 			return s, false
 		}
 	}
@@ -372,6 +379,7 @@ func blame(ops []*Op, lastRead int64) (ids, why string) {
 		{"P29 P44", "a write that a gateway refused applied", rules{refused: refused("gateway", false)}},
 		{"P29 P36", "a write applied after ErrNotApplied", rules{refused: refused("go", false)}},
 		{"P14", "a script that failed changed something", rules{refused: func(o *Op) bool { return refused(o.Who, true)(o) }}},
+		{"P136", "a blind write changed a guarded key", rules{unguarded: true}},
 		{"P7", "a version did not grow", rules{reused: true}},
 		{"B2 P25", "a wait's answer was not linearizable", rules{skip: func(o *Op) bool { return o.M[0].Op == "wait" }}},
 		{"P79", "a restored backup is of no instant during the backup", rules{skip: func(o *Op) bool { return o.M[0].Op == "snap" }}},

@@ -34,6 +34,8 @@ type clause struct {
 	n, px int64 // n is a version or a value
 }
 
+func (c clause) writes() bool { return c.verb != "" && c.verb[:2] != "IF" }
+
 // A move is a deal at a stall. Every command is described by the clauses that would do the same.
 type move struct {
 	*deal
@@ -92,7 +94,7 @@ func (s *stallState) write(t turn, renew bool) (failed []int64) {
 	for n, c := range t.clauses {
 		k, ok := &s.k[c.key], true
 		put := func(v int64) {
-			if *k = (key{val: v, ver: -1, floor: k.floor}); c.px > 0 {
+			if *k = (key{val: v, ver: -1, floor: k.floor, guarded: k.guarded}); c.px > 0 {
 				k.lo, k.hi = t.call+c.px*ms, t.latest
 			}
 		}
@@ -120,15 +122,31 @@ func (s *stallState) write(t turn, renew bool) (failed []int64) {
 		}
 		if !ok {
 			failed = append(failed, int64(n+1))
+		} else if c.writes() && k.val != 0 && (t.command == "CAS.DO" || t.command == "CAS.SET" || c.verb == "TAKE") {
+			k.guarded = true
 		}
 	}
 	return failed
+}
+
+// bars reports whether a move would change a guarded key without naming the version or the value of a key that it writes.
+func (s *stallState) bars(t turn) bool {
+	conditional := slices.ContainsFunc(t.clauses, func(check clause) bool {
+		return (check.verb == "IFEQ" || check.verb == "IFVER" && check.n != 0) && slices.ContainsFunc(t.clauses, func(c clause) bool { return c.writes() && c.key == check.key })
+	})
+	return !conditional && slices.ContainsFunc(t.clauses, func(c clause) bool {
+		harmless := c.verb == "TAKE" || c.verb == "PERSIST" && (c.key >= firstClaim || s.k[c.key].lo == 0)
+		return c.writes() && s.k[c.key].guarded && !harmless
+	})
 }
 
 // play returns the state after a move, and false if its reply cannot have come from this one.
 func (s stallState) play(t turn, renew bool) (stallState, bool) {
 	after, first := s, 0
 	failed := after.write(t, renew)
+	if failed == nil && s.bars(t) {
+		return s, false
+	}
 	if t.command == "POOL.SET" {
 		after.capacity = t.capacity
 	} else if failed != nil {
@@ -296,6 +314,7 @@ func selftestStalls() {
 		"a refusal without a cause":       {do("CAS.DO", []clause{{verb: "IFVER"}}, at(1, OK, ints(0, 1)))},
 		"a timeout that is not final":     {do("CAS.DO", both, at(1, Final, nil)), get(3, 0, nil), get(5, 2, "7")},
 		"a refused write that applies":    {do("CAS.DO", both, at(1, No, nil)), get(3, 0, "7")},
+		"a blind delete of a sale":        {unless(0, 2), do("DEL", []clause{{verb: "DEL", key: 2}}, at(3, OK, int64(1)))},
 		"a copy that applies":             {twice},
 		"a pool that oversells":           {take(1, 8, ints(1, 1)), take(3, 7, ints(2, 0))},
 		"too few, with enough":            {take(1, 8, ints(1, 1)), take(3, 6, nil)},

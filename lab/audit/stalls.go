@@ -82,9 +82,9 @@ func (s *stall) basket(id, px int64) (clauses []clause) {
 		return append([]clause{{"SET", 0, id, px}, {"SET", 1, id, px}, {"SET", 3, id, px}}, takes[:rand.IntN(3)]...)
 	}
 	for n, i := range rand.Perm(stallKeys)[:2+rand.IntN(3)] {
-		guard := pick(clause{verb: "IFVER", key: i, n: s.ver[i]}, clause{verb: "IFEQ", key: i, n: s.val[i]})
+		check := pick(clause{verb: "IFVER", key: i, n: s.ver[i]}, clause{verb: "IFEQ", key: i, n: s.val[i]})
 		if s.val[i] == 0 {
-			guard = clause{verb: "IFVER", key: i}
+			check = clause{verb: "IFVER", key: i}
 		}
 		write := pick(clause{verb: "DEL", key: i}, clause{verb: "PERSIST", key: i}, clause{verb: pick("DEL", "PEXPIRE"), key: i, px: px})
 		switch {
@@ -96,9 +96,9 @@ func (s *stall) basket(id, px int64) (clauses []clause) {
 			write.verb = "PERSIST"
 		}
 		if i == counter || n > 1 && rand.IntN(2) == 0 {
-			clauses = append(clauses, guard)
+			clauses = append(clauses, check)
 		} else {
-			clauses = append(clauses, pick([]clause{write}, []clause{write}, []clause{guard, write}, []clause{write, guard})...)
+			clauses = append(clauses, pick([]clause{write}, []clause{write}, []clause{check, write}, []clause{write, check})...)
 		}
 	}
 	return clauses
@@ -195,7 +195,7 @@ func (s *stall) spans(m *move) bool {
 	return slices.ContainsFunc(m.clauses, func(c clause) bool { return s.tag(placeOf[c.key]) != m.home })
 }
 
-// learn notes what a reply shows, so that later guards have a chance.
+// learn notes what a reply shows, so that later checks have a chance.
 func (s *stall) learn(m *move, t try) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

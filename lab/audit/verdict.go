@@ -64,6 +64,7 @@ func judgeHistories(lastRead int64) {
 			count("P8 P9 P10", "holds read across their end", g.kind == "hold" && answered && m.PX > 0)
 			count("P11", "copies, renames and KEEPTTLs", answered && slices.Contains([]string{"copy", "rename", "keepttl"}, m.Op) && o.R[0].N > 0)
 			count("P12", "SET NX PX", answered && m.Op == "set" && m.Cond == "NX" && m.PX > 0)
+			count("P136", "blind writes of guarded keys that were refused", o.Err == "GUARDED")
 			count("P29", "refused writes", o.Out == No)
 			count("B3 P30", "writes that got TIMEOUT", o.Err == "TIMEOUT")
 			count("P44", "writes that a gateway refused or timed out", gate && (o.Out == Final || o.Out == No && o.Err != "asked"))
@@ -90,7 +91,7 @@ func (t tally) add(ids, what string, a *Answer) {
 }
 
 func judgeAnswers() {
-	documented := strings.Fields("MOVED TRYAGAIN CLUSTERDOWN NOTAPPLIED OOM CROSSSLOT ERR EXECABORT NOSCRIPT TIMEOUT GOODBYE conn gaveup")
+	documented := strings.Fields("MOVED TRYAGAIN CLUSTERDOWN NOTAPPLIED OOM CROSSSLOT ERR GUARDED EXECABORT NOSCRIPT TIMEOUT GOODBYE conn gaveup")
 	during := func(kind string) func(*Answer, int64) bool {
 		all := spansOf(kind)
 		return func(a *Answer, after int64) bool {
@@ -163,7 +164,7 @@ func judgeAnswers() {
 		}
 
 		// Whether it failed when it should not have.
-		failed := !slices.Contains([]string{"", "MOVED", "NOSCRIPT"}, a.Code)
+		failed := !slices.Contains([]string{"", "MOVED", "NOSCRIPT", "GUARDED"}, a.Code)
 		switch {
 		case a.Patience < 2000*ms || a.Greedy:
 		case a.Who == "go" && rolling(a, 0):

@@ -24,6 +24,7 @@ import (
 type Group struct {
 	tag, kind string
 	small     bool // its values stay small
+	unguarded bool // no CAS.SET keeps its blind writes from applying
 	mu        sync.Mutex
 	ops       []*Op
 	unknown   int
@@ -42,7 +43,7 @@ var (
 func newGroup(kind string) *Group {
 	groupsMu.Lock()
 	defer groupsMu.Unlock()
-	g := &Group{tag: fmt.Sprint(kind, len(groups)), kind: kind, small: kind != "bulk" && (kind != "hot" || len(groups)%4 != 0)}
+	g := &Group{tag: fmt.Sprint(kind, len(groups)), kind: kind, small: kind != "bulk" && (kind != "hot" || len(groups)%4 != 0), unguarded: rand.IntN(2) == 0}
 	groups = append(groups, g)
 	return g
 }
@@ -80,6 +81,9 @@ func (g *Group) micro(alone bool) Micro {
 	v, old := newID(pick(0, 0, 0, 1+int(b2i(!g.small)))), max(val[ks[0]], 0)
 	switch rand.IntN(28) {
 	case 0, 1, 2, 3:
+		if g.unguarded {
+			return Micro{Op: "msetex", K: ks, V: v, PX: px}
+		}
 		return Micro{Op: "casset", K: ks, Ver: vers, V: v, PX: px}
 	case 4:
 		if !slices.Contains(vers, 0) {

@@ -9,6 +9,8 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [cluster-clients-at-a-gateway](cluster-clients-at-a-gateway.md) | ten libraries through 60 restarts; why two cluster clients get no map |
 | [phpredis-and-errors](phpredis-and-errors.md) | a refused read that gave `false`; a failed `EXEC` that hung |
 | [reading-ahead](reading-ahead.md), [forms-of-redis](forms-of-redis.md) | a pipeline that is written whole; `INFO` and `COMMAND` as Redis 7 has them |
+| [guarded-keys](guarded-keys.md) | why no blind write changes a sale; what that costs; guarding earlier sales in place |
+| [cancel](cancel.md) | making a caller's own timeout final without tickets; a null reply; a day of doubt after a restore |
 | [no-watch](no-watch.md) | why `WATCH` is always refused |
 | [heartbeats-dated-by-arrival](heartbeats-dated-by-arrival.md) | why four seeds made holds late, and when a heartbeat may set a follower's clock |
 | [crowds-of-subscribers](crowds-of-subscribers.md) | admitting 2,000 subscribers to one watch; who pays for a new one |
@@ -180,7 +182,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [W87](w87-write-behind-reads.md) | a write behind reads survived a long pause |
 | [W90](w90-leaders-that-maps-lack.md) | a scan left out a node to which the client had just written |
 | [W91](w91-hang-ups-in-the-kernel.md) | a write applied after its client had hung up, since the kernel still held the FIN |
-| [W92](w92-resend-whose-home-was-lost.md) | a resend whose request key was lost was told that nothing had changed (partly open) |
+| [W92](w92-resend-whose-home-was-lost.md) | a resend whose request key was lost was told that nothing had changed |
 | [W93](w93-claim-before-its-pools-version.md) | a subscriber got a claim before its pool's new version |
 | [W94](w94-claim-taken-and-deleted.md) | a basket that took a claim and deleted it guarded nothing |
 | [Marks](marks-that-did-not-wait.md) | new forms of marks did not wait for the cluster's version; four forms that still do not |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A stock client's own timeout is no answer ([W13](w13-timeouts-at-a-gateway.md)). Its request may sit in a socket, a proxy, a frozen gateway or the library's own
+A stock client's own timeout is no answer ([W13](w13-late-holds.md)). Its request may sit in a socket, a proxy, a frozen gateway or the library's own
 queue, and apply after the caller has read the seat as free. Three releases had narrowed that with hang-ups, fences and waits of 1.5 s, and each left routes open.
 A named request could be sent again until it was answered, but a caller that wanted to *stop* had no way to.
 

@@ -522,8 +522,8 @@ func outcomeOf(err error) (Outcome, string) {
 		return OK, ""
 	case errors.Is(err, client.ErrUnknown):
 		return Final, "ErrUnknown"
-	case errors.Is(err, client.ErrNotApplied) && errors.As(err, &server) && server.Code() == "OOM":
-		return No, "OOM"
+	case errors.Is(err, client.ErrNotApplied) && errors.As(err, &server) && (server.Code() == "OOM" || server.Code() == "GUARDED"):
+		return No, server.Code()
 	case errors.Is(err, client.ErrNotApplied):
 		return No, "ErrNotApplied"
 	}

@@ -27,6 +27,7 @@ const (
 // The promises that Check judges only if the history puts them to the test.
 const (
 	GuardsHold   = "no blind write changes a guarded key"
+	FairRefusals = "nobody gets GUARDED or CANCELLED without a reason"
 	Serializable = "requests are strictly serializable"
 	SameReply    = "a resent request gets the same reply"
 	NoOversale   = "no pool is oversold"
@@ -85,6 +86,7 @@ func Check(ops []*Op, o Options) Verdicts {
 	o.Late, o.Patience = cmp.Or(o.Late, time.Second), cmp.Or(o.Patience, time.Minute)
 	o.UnderWay = cmp.Or(o.UnderWay, 1500*time.Millisecond)
 	o.Outages = slices.SortedFunc(slices.Values(o.Outages), func(a, b Outage) int { return cmp.Compare(a.From, b.From) })
+	refusals := checkRefusals(ops)
 	ops, sameReply := joinSends(ops)
 	j := newJudge()
 	j.count(ops)
@@ -99,7 +101,7 @@ func Check(ops []*Op, o Options) Verdicts {
 			narrow = append(narrow, op)
 		}
 	}
-	for _, v := range append(checkPools(ops, o), countGuards(narrow), sameReply, checkGraph(wide)) {
+	for _, v := range append(checkPools(ops, o), countGuards(narrow), refusals, sameReply, checkGraph(wide)) {
 		if v.Checked > 0 {
 			j = append(j, v)
 		}

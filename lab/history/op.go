@@ -42,6 +42,12 @@ type Op struct {
 	Reply   string `json:"reply,omitempty"`
 	// Cancelled is set if the answer to such a send, or to a CAS.CANCEL in its place, said that none has applied or ever will.
 	Cancelled bool `json:"cancelled,omitempty"`
+	// Cancels is set if it is such a CAS.CANCEL.
+	Cancels bool `json:"cancels,omitempty"`
+	// Blind is set if it may try a blind write of any of its keys, though Keys shows none, as a script may.
+	Blind bool `json:"blind,omitempty"`
+	// Barred is set if the answer was GUARDED.
+	Barred bool `json:"barred,omitempty"`
 	// Error is the failure as the client saw it, for people.
 	Error string `json:"error,omitempty"`
 }

@@ -4,6 +4,8 @@ package main
 var guardBugs = []mutant{
 	{"guard-not-enforced", "a blind write changes a guarded key",
 		[]edit{{"protocol/kv", "case old.Guarded && w.terms < Conditional:", "case false:"}}},
+	{"guard-stops-conditional-writes", "a write gets GUARDED although it has checked its key",
+		[]edit{{"protocol/kv", "case old.Guarded && w.terms < Conditional:", "case old.Guarded:"}}},
 	{"guard-not-on-claims", "a blind write deletes a claim, or gives a sold one a timer",
 		[]edit{{"protocol/kv", "case w.terms < Retiming:", "case false:"}}},
 	{"guard-dropped-by-ifeq", "a key is no longer guarded after SET with IFEQ",

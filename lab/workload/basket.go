@@ -3,7 +3,6 @@ package workload
 import (
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/lab/history"
@@ -147,7 +146,7 @@ func ReadValues(keys ...string) Command { return lookAt("MGET", keys, sawValue) 
 // forbidden is a write that must get an error. The history files it under a key.
 func forbidden(key string, args ...string) Command {
 	c := single(history.Access{Key: key}, func(*history.Op, any) bool { return false }, args...)
-	c.name, c.expected = "forbidden "+args[0], map[string]history.Outcome{"ERR": history.NotApplied}
+	c.name, c.blind, c.expected = "forbidden "+args[0], true, map[string]history.Outcome{"ERR": history.NotApplied}
 	return c
 }
 
@@ -156,9 +155,6 @@ func barred(c Command) Command {
 	c.name, c.read = "barred "+c.args[0], func(*history.Op, any) bool { return false }
 	return c
 }
-
-// isGuarded reports whether a request has been refused for a guarded key.
-func isGuarded(op *history.Op) bool { return strings.Contains(op.Error, "GUARDED ") }
 
 // Cancel is CAS.CANCEL of a ONCE or a CAS.DO. It counts as one more send of that, which is answered but starts nothing.
 func Cancel(c Command) Command {

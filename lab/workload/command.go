@@ -26,6 +26,8 @@ type Command struct {
 	keys  []history.Access
 	// guards is set for CAS.SET, CAS.DO and POOL.TAKE.
 	guards bool
+	// blind is as in history.Op.
+	blind bool
 	// read fills in op from a reply that is not an error, and reports whether it had the right shape.
 	read func(op *history.Op, reply any) bool
 	// expected gives the meaning of errors that start with its keys, for a command that invites them.
@@ -39,7 +41,7 @@ func (c Command) Args() []string { return c.args }
 func (c Command) Begin(who int, now time.Duration) *history.Op {
 	home := slot.Of(cmp.Or(c.request, c.keys[0].Key))
 	return &history.Op{Client: who, Command: cmp.Or(c.name, c.args[0]), Request: c.request, Guards: c.guards, Keys: slices.Clone(c.keys), Start: now,
-		Spans: slices.ContainsFunc(c.keys, func(a history.Access) bool { return slot.Of(a.Key) != home })}
+		Blind: c.blind, Cancels: c.args[0] == "CAS.CANCEL", Spans: slices.ContainsFunc(c.keys, func(a history.Access) bool { return slot.Of(a.Key) != home })}
 }
 
 // Finish completes the record, given what client.Do would return. It reports whether that is as documented.
@@ -47,7 +49,7 @@ func (c Command) Finish(op *history.Op, now time.Duration, reply any, err error)
 	op.End = now
 	if err != nil {
 		op.Outcome, wellFormed = c.outcomeOf(err)
-		op.Error, op.Cancelled = err.Error(), errors.Is(err, client.ErrRequestCancelled)
+		op.Error, op.Barred, op.Cancelled = err.Error(), errors.Is(err, client.ErrGuarded), errors.Is(err, client.ErrRequestCancelled)
 	} else if wellFormed = c.read(op, reply); !wellFormed {
 		op.Outcome, op.Error = history.Abandoned, fmt.Sprintf("%#v", reply)
 		op.Keys = slices.Clone(c.keys)

@@ -65,7 +65,7 @@ func (c *Conn) atomically(name string, commands []Command) {
 		c.Close()
 		return
 	}
-	exec := Command{name: name, args: []string{"EXEC"}, read: func(op *history.Op, reply any) bool {
+	exec := Command{name: name, args: []string{"EXEC"}, blind: name == checkedScript || name == mixedScripts, read: func(op *history.Op, reply any) bool {
 		replies, _ := reply.([]any)
 		if len(replies) != len(commands) {
 			return false

@@ -139,7 +139,7 @@ func (s *Shopper) insist(c Command) *history.Op {
 	takes := slices.ContainsFunc(c.keys, func(a history.Access) bool { return a.Then == history.Claim })
 	op := s.Do(c)
 	began := op.Start
-	isOpen := func() bool { return !op.Answered() && !op.Cancelled && !isGuarded(op) && op.End-began < resendWithin }
+	isOpen := func() bool { return !op.Answered() && !op.Cancelled && !op.Barred && op.End-began < resendWithin }
 	next := c
 	if s.oneIn(3) {
 		next = Cancel(c)

@@ -1,0 +1,57 @@
+package history
+
+import (
+	"slices"
+	"time"
+)
+
+// checkRefusals checks that the history has a reason for each GUARDED and CANCELLED. To the other checks
+// those are requests that were not applied, which a store could say of any.
+func checkRefusals(sends []*Op) Verdict {
+	guarded, cancelled := earliest{}, earliest{}
+	for _, op := range sends {
+		if op.Cancels {
+			cancelled.note(op.Request, op.Start)
+		}
+		for _, a := range op.Keys {
+			if op.Guards && op.mayApply() && a.Then != Nothing && a.Then != Delete {
+				guarded.note(a.Key, op.Start)
+			}
+		}
+	}
+	v := Verdict{Promise: FairRefusals}
+	for _, op := range sends {
+		if op.Cancelled {
+			if v.Checked++; !cancelled.by(op.Request, op.End) {
+				v.Fail("nobody had cancelled %v", op)
+			}
+		}
+		if op.Barred {
+			// A condition covers all of a request that Guards. In a transaction it covers only its own command.
+			barred := func(a Access) bool { return (op.Blind || a.overwritesBlindly()) && guarded.by(a.Key, op.End) }
+			if v.Checked++; op.Guards && op.conditional() || !slices.ContainsFunc(op.Keys, barred) {
+				v.Fail("%v is no blind write of a key that can have been guarded", op)
+			}
+		}
+	}
+	return v
+}
+
+// overwritesBlindly reports whether an access changes a key that is present, without naming its value or version.
+func (a Access) overwritesBlindly() bool {
+	return a.Then != Nothing && a.If != Absent && a.If != ValueIs && a.If != VersionIs
+}
+
+// earliest has the first time at which something may have happened to each key.
+type earliest map[string]time.Duration
+
+func (e earliest) note(key string, at time.Duration) {
+	if !e.by(key, at) {
+		e[key] = at
+	}
+}
+
+func (e earliest) by(key string, t time.Duration) bool {
+	first, found := e[key]
+	return found && first <= t
+}

@@ -21,7 +21,11 @@ type dialogue struct {
 func (c dialogue) says(want, f string, a ...any) bool {
 	command := fmt.Sprintf(f, a...)
 	x := ask(0, c.Proc, strings.Fields(command)...)
-	for t := now(); slices.Contains([]string{"NOTAPPLIED", "TRYAGAIN", "CLUSTERDOWN"}, codeOf(x)) && now()-t < 5000*ms; nap(20, 50) {
+	passing := []string{"TRYAGAIN", "CLUSTERDOWN"}
+	if slices.Contains(c.cluster.gates, c.Proc) {
+		passing = []string{"NOTAPPLIED"} // A node's words would make libraries send a pipeline again.
+	}
+	for t := now(); slices.Contains(passing, codeOf(x)) && now()-t < 5000*ms; nap(20, 50) {
 		x = ask(0, c.Proc, strings.Fields(command)...)
 	}
 	start, open := strings.CutSuffix(want, "...")

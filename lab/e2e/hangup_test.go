@@ -8,7 +8,7 @@ import (
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
-// The pause ends as soon as the writes are promised to have applied or never to.
+// The pause is short, since after a long one the gateway refuses the writes whether or not it has seen the hang-up.
 func TestAWriteWhoseSenderHungUpDuringAPauseNeverApplies(t *testing.T) {
 	t.Parallel()
 	gateway := devtest.Gateway(t, devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1, Lease: 2 * time.Second}))
@@ -25,7 +25,7 @@ func TestAWriteWhoseSenderHungUpDuringAPauseNeverApplies(t *testing.T) {
 		}
 		writer.Close()
 	}
-	time.Sleep(1500 * time.Millisecond)
+	time.Sleep(100 * time.Millisecond)
 	gateway.Thaw()
 
 	time.Sleep(300 * time.Millisecond)

@@ -56,3 +56,13 @@ var admissionBugs = []mutant{
 	{"doubt-forgotten", "the refusal of a second copy is passed on as that of the write",
 		[]edit{{"protocol/admission", "if d.raised && last != Answered {", "if false {"}}},
 }
+
+// The gateway's check that a write's caller is still there.
+var hangUpBugs = []mutant{
+	{"hang-up-ignored", "a write is sent although its caller has hung up",
+		[]edit{{"redis/gateway", "&& !c.sender.Connected(instant) {", "&& false {"}}},
+	{"hang-up-after-pause", "a caller that was connected before a pause is taken to be so after it",
+		[]edit{{"redis/gateway", "max(since, instant.Add(-senderTrust))", "since"}}},
+	{"hang-up-before-read", "a caller is not asked again once its write has been launched, so a read may have passed it",
+		[]edit{{"redis/gateway", "max(since, instant.Add(-senderTrust))", "instant.Add(-senderTrust)"}}},
+}

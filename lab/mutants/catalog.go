@@ -21,6 +21,7 @@ var catalog = slices.Concat(
 	progressBugs,
 	replyBugs,
 	admissionBugs,
+	hangUpBugs,
 	timeBugs,
 	elapsedBugs,
 	rootBugs,

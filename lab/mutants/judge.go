@@ -21,7 +21,7 @@ import (
 )
 
 // unsimulated is the packages whose bugs their own tests must catch.
-var unsimulated = []string{"base/fair", "node", "protocol/room", "redis/script", "redis/resp", "redis/command", "store"}
+var unsimulated = []string{"base/fair", "node", "protocol/room", "redis/script", "redis/resp", "redis/gateway", "redis/command", "store"}
 
 const simulator = "./lab/sim"
 

@@ -103,9 +103,8 @@ func TestOutcomes(t *testing.T) {
 	} {
 		f.node.with(func() { f.node.outcome = outcome })
 		c.script("SET a 1 => " + want)
-		if c.send("TUTTI.COUNT 3"); strings.Trim(c.reply(), "0123456789") == "" {
-			t.Errorf("with outcome %d, the ensemble was counted", outcome)
-		}
+		// A count is routed by its ensemble's first slot, and as a read it is never in doubt.
+		c.script("TUTTI.COUNT 3 => " + strings.NewReplacer("15495", "12288", "TIMEOUT", "TRYAGAIN").Replace(want))
 	}
 }
 

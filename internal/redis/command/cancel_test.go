@@ -1,12 +1,14 @@
 package command
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/table"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func TestCancel(t *testing.T) {
@@ -51,6 +53,18 @@ func TestCancel(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { newLeader(t).expect(script) })
 	}
+}
+
+func TestACancelThatReportsGuardedLeavesItsTransactionAlone(t *testing.T) {
+	l := newLeader(t)
+	l.expect(`
+		CAS.SET a 0 sold
+		ONCE r1 DEL a => -GUARDED`)
+	cancels := &Transaction{Calls: []Call{*callOf(fields("CAS.CANCEL r1")), *callOf(fields("CAS.CANCEL r2"))}}
+	if got := l.answer(cancels, false); !strings.HasPrefix(got, "*2\r\n-GUARDED") {
+		t.Errorf("got %q", got)
+	}
+	l.expect("ONCE r2 INCR n => -CANCELLED")
 }
 
 func TestACancelIsNotNullForARequestThatHasAppliedWithANullReply(t *testing.T) {
@@ -134,4 +148,15 @@ func TestACancelDoesNotVouchForWritesThatMayHaveBeenGivenUp(t *testing.T) {
 	l.upTo("", l.begin("CAS.DO r SET a ann", 1))
 	l.LastLoss = 900
 	l.expect("CAS.CANCEL r => -LOST\nCAS.DO s SET b bob\nCAS.CANCEL s => " + l.say("CAS.DO s SET b bob"))
+}
+
+func TestLimitACompareAndSetIsRefusedByItsOwnFirstCopy(t *testing.T) {
+	l := newLeader(t)
+	l.expect("CAS.SET seat 0 ann => :1") // This reply is lost, so the library sends the command again.
+	var failure error
+	if l.answer(callOf(fields("CAS.SET seat 0 ann")), false) == "$-1\r\n" {
+		failure = errors.New("ann is told that she has lost the seat")
+	}
+	l.expect("GET seat => ann")
+	knownbug.Limit(t, failure)
 }

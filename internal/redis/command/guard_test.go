@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // blindWrites has every command that can change @ without naming its version or its value, which is 2 and has a timer.
@@ -220,4 +222,17 @@ func TestGuardingReachesMarkedKeysHoweverTheirRequestsEnd(t *testing.T) {
 		l.settle()
 		l.expect("DEL sa => -GUARDED\nDEL sb => -GUARDED\nDEL sc => " + map[bool]string{true: "-GUARDED", false: ":0"}[commits])
 	}
+}
+
+func TestKnownW99ALateReleaseByValueUndoesASoldClaim(t *testing.T) {
+	l := newLeader(t)
+	l.expect(`
+		POOL.SET p 2
+		POOL.TAKE p claim 2 PX 900
+		PERSIST claim => :1`)
+	var failure error
+	if l.answer(callOf(fields("DELIFEQ claim 2")), false) == ":1\r\n" {
+		failure = errors.New("the release that was made for the hold has deleted the sale")
+	}
+	knownbug.Expect(t, "W99", failure)
 }

@@ -30,7 +30,7 @@ func (t *Transaction) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 			out.Rewind(start)
 			return err
 		}
-		if refusal := EndQueued(out, reply, err); refusal != nil {
+		if refusal := t.Calls[i].EndQueued(out, reply, err); refusal != nil {
 			tx.RollBack(kv.Savepoint{})
 			out.Rewind(start)
 			return refusal
@@ -41,11 +41,12 @@ func (t *Transaction) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 
 // EndQueued writes the error, if any, of a transaction's call whose reply begins at a mark. If that reply is GUARDED, saved
 // or not, it returns it, and the whole transaction must be undone. Otherwise a refund could be counted without its seat being freed.
-func EndQueued(out *wire.Output, reply wire.Mark, err *wire.Error) *wire.Error {
+// A CAS.CANCEL only reports the reply of another request, and has been refused nothing.
+func (c *Call) EndQueued(out *wire.Output, reply wire.Mark, err *wire.Error) *wire.Error {
 	if err != nil {
 		out.Error(err)
 	}
-	if refusal := out.ErrorSince(reply); refusal != nil && refusal.Code == wire.Guarded {
+	if refusal := out.ErrorSince(reply); refusal != nil && refusal.Code == wire.Guarded && c.Spec != Cancel {
 		return refusal
 	}
 	return nil

@@ -580,7 +580,7 @@ func (s *scripted) runQueued(session *script.Session, out *wire.Output) *wire.Er
 		if deniesRun(err) {
 			return err
 		}
-		if refusal := command.EndQueued(out, reply, err); refusal != nil {
+		if refusal := calls[i].EndQueued(out, reply, err); refusal != nil {
 			if session.Draft != nil { // Even a script without keys may choose that word.
 				session.Draft.RollBack(kv.Savepoint{})
 			}

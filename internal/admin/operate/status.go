@@ -177,7 +177,7 @@ func (o Operator) printNodes(s *admin.Status, all bool) {
 	for _, n := range s.Nodes {
 		notes := n.Warnings
 		if n.CutOff {
-			notes = append([]string{"NOT ANSWERING, but running: check the network"}, notes...)
+			notes = append([]string{"NOT ANSWERING, but running: check the network, and its release with `tutti upgrade status`"}, notes...)
 		} else if !n.Up {
 			notes = append([]string{"NOT ANSWERING"}, notes...)
 		} else if n.State == meta.Lost.String() {

@@ -47,15 +47,15 @@ The first version failed `TestStartedNodeWaitsOutItsOldSupport`. There a restart
 
 `TestAQueuedMessageMakesAHoldNoLaterThoughTheFollowersRestart` has the three orders. Its holds were 2.7 to 3.0 s late, and are now under 0.1 s late. Each write costs a follower one more look-up in a map. In nine runs each, taken in turn on a busy machine, `core.BenchmarkWrite` took 7.3 to 11.0 µs before and 8.4 to 14.1 µs after, with medians of 9.6 and 9.4.
 
-A follower can go only by the heartbeats that it has taken in. If those had queued too, and it restarts before the next message from its leader, that time is still lost.
+A follower can go only by the heartbeats that it has taken in. If those had queued too, and it restarts before the next message from its leader, that time is still lost. `TestKnownL55FollowersThatRestartLoseTheTimeOfQueuedHeartbeats` shows a hold that ends 3.02 s late after a queue of 3 s.
 
 ## What no design can fix
 
 A hold must never end early, whatever the system clocks do. So if two runs look the same to every node, and the hold still has time left in one, it must stay in both.
 
-**A power cut.** In one run, every machine is off for an hour. In the other, they reboot at once, and their system clocks come up an hour ahead. Disks, oscillators and clocks are the same in both. The hold is alive in the second, so it is an hour late in the first. `TestKnownL55AHoldEndsLateAfterAnOutage` shows that. A suspend is the same, since the machine measures it by a clock that can be set.
+**A power cut.** In one run, every machine is off for an hour. In the other, they reboot at once, and their system clocks come up an hour ahead. Disks, oscillators and clocks are the same in both. The hold is alive in the second, so it is an hour late in the first. `TestLimitAHoldEndsLateAfterAnOutage` shows that. A suspend is the same, since the machine measures it by a clock that can be set.
 
-**A stall before a reboot.** The disk is the same after a long stall as after a crash at the stall's start. `TestKnownL55ARebootLosesTheTimeForWhichTheDiskWasStalled` shows that.
+**A stall before a reboot.** The disk is the same after a long stall as after a crash at the stall's start. `TestLimitARebootLosesTheTimeForWhichTheDiskWasStalled` shows that.
 
 **A change of leader.** In one run, the write of a hold takes 10 ms to reach the followers, and the leader then dies. In the other, the leader is suspended for 10 ms just before it stamps the hold, and the write takes no time. The followers get the same bytes at the same times. So the delay of the leader's last message is always lost.
 

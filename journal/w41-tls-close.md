@@ -12,3 +12,26 @@ That missed an alert behind a longer pipeline. A new test showed that it also mi
 Nor can the kernel tell us, since TLS 1.3 hides a record's type. `resp.TestKnownW41TLSsCloseIsSeenInAStreamOfRequests` shows it. The cost is one more system call for a read of several records, which we did not measure.
 
 **Tests.** `resp.TestAWriteDoesNotStartIfTLSWasClosedBehindIt`, and `sim.TestNoReadPassesAWriteWithoutADeadline`.
+
+## At a gateway
+
+When nodes stopped serving stock clients, we deleted this row and its test. An independent review put the test's padding back, and it failed 3 of 3 at a gateway, which runs the same code.
+
+**Which mechanism is wrong.** The kernel can be asked about a TCP close at any moment, from any goroutine. TLS's close shows only to the goroutine that reads, and only when it reads. So large inputs are not the cause. A write that has been read, and waits behind a `DBSIZE`, misses a close that comes meanwhile, with 17 bytes of input in all. `resp.TestKnownW41TLSsCloseIsSeenBehindAWriteThatHasBeenRead` shows that.
+
+**An attempt that failed.** Before each batch went upstream, we moved all that had arrived into [the buffer for reading ahead](reading-ahead.md). That took 25 lines, and the test of the stream passed. The new test still failed, since a read that must not wait skips its system call if the last one emptied the socket. That could be mended, but the cost could not.
+
+Emptying the socket lets the client fill it again, so nothing holds a loader back. We sent 100,000 `SET`s of 108 bytes under TLS, to an upstream that slept for 1 ms after each hundred, on a busy machine.
+
+| | Most input held for that connection, in each run |
+|---|---|
+| As it is | 0.5, 0.5 and 1.2 MiB |
+| Reading ahead before each batch | 0.1, 0.1, 0.3, 7.6, 32 and 54 MiB |
+
+We take the low figures to be runs in which the loader got too little CPU. The buffer ends at 64 MiB, and the bug would be back there. So each loader would pay that much for a narrower bug, and we dropped the change.
+
+| Not built | Why |
+|---|---|
+| Peek at the last record in the socket, and take one of an alert's length for a close. | Under TLS 1.3 two bytes of data, such as a line's end, have that length too. A live client's writes would be refused. |
+| Read ahead only after such a peek. | The best next step, since a loader would seldom pay. It misses a padded alert, and a write that is already upstream. |
+| Let the kernel decrypt. | It too shows a record's type only when that is read. |

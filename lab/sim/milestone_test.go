@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // Scripts about the readings of the elapsed clock that followers work out from heartbeats.
@@ -57,6 +59,40 @@ func TestAQueuedMessageMakesAHoldNoLaterThoughTheFollowersRestart(t *testing.T) 
 			})
 		})
 	}
+}
+
+// The heartbeats queue too, and arrive just after the write. What they make up is only in the followers' memory.
+func TestKnownL55FollowersThatRestartLoseTheTimeOfQueuedHeartbeats(t *testing.T) {
+	t.Parallel()
+	var failure error
+	p := calm(4, 1)
+	p.tokens, p.keys = true, 3
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		leader, followers := cast[0], cast[1:]
+		late := s.timeHold(20*time.Second, func() {
+			s.drop(kind(ensemble.Poll))
+			s.drop(all(messages, from(leader), not(kind(ensemble.Write))))
+			writes, beats := s.hold(all(from(leader), kind(ensemble.Write))), s.hold(all(from(leader), heartbeats))
+			s.start(leader, set, 2)
+			s.pass(3 * time.Second)
+			s.mend(writes)
+			s.pass(10 * ms)
+			s.mend(beats)
+			s.pass(s.lease / 2)
+			s.require(followers[0].peer(0).Mark == leader.peer(0).Mark, "the write was not taken")
+			leader.crash()
+			for _, f := range followers {
+				f.crash()
+				f.boot()
+			}
+			s.cuts = nil
+			s.after(2*time.Second, func() { s.require(s.leader(0) != nil, "the election is slow") })
+		})
+		if late > 2*time.Second {
+			failure = fmt.Errorf("the hold ends %v late", late)
+		}
+	})
+	knownbug.Expect(t, "L55", failure)
 }
 
 // No write or seal follows the followers' stall.

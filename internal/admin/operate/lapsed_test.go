@@ -18,7 +18,18 @@ import (
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
+
+// operatorThrough returns a client that reaches n0 through a proxy.
+func (c cluster) operatorThrough(proxy *httptest.Server) *admin.Client {
+	at, err := address.Parse(c.Node("n0").Addr)
+	must(c.t, err)
+	at.HTTPPort = proxy.Listener.Addr().(*net.TCPAddr).Port
+	operator, err := admin.NewClient([]string{at.String()}, auth.Client{})
+	must(c.t, err)
+	return operator
+}
 
 // deliverAfterTimeout holds a request back until its sender has timed out, and returns what the node then answers.
 func (c cluster) deliverAfterTimeout(path string, give func(context.Context, *admin.Client) error) string {
@@ -38,14 +49,10 @@ func (c cluster) deliverAfterTimeout(path string, give func(context.Context, *ad
 		}
 	}))
 	defer proxy.Close()
-	at, err := address.Parse(c.Node("n0").Addr)
-	must(c.t, err)
-	at.HTTPPort = proxy.Listener.Addr().(*net.TCPAddr).Port
 	// On a slow machine the client may time out earlier, or turn to another node.
 	for patience := devtest.Context(c.t); len(held) == 0; {
 		must(c.t, patience.Err())
-		operator, err := admin.NewClient([]string{at.String()}, auth.Client{})
-		must(c.t, err)
+		operator := c.operatorThrough(proxy)
 		ctx, cancel := context.WithTimeout(patience, 3*time.Second)
 		c.t.Log(give(ctx, operator))
 		cancel()
@@ -90,4 +97,28 @@ func TestAnInitThatHasTimedOutFoundsNoCluster(t *testing.T) {
 	if !strings.Contains(said, "its time had run out") {
 		t.Errorf("the late request gives %.200s", said)
 	}
+}
+
+func TestLimitACommandThatGetsNoAnswerHasBeenCarriedOut(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1, Peers: 1, Ensembles: 1})
+	ctx, giveUp := context.WithCancel(devtest.Context(t))
+	defer giveUp()
+	target, err := url.Parse(c.Node("n0").URL)
+	must(t, err)
+	forward := httputil.NewSingleHostReverseProxy(target)
+	// The node carries the command out, and its answer never arrives.
+	forward.ModifyResponse = func(answer *http.Response) error {
+		if answer.Request.URL.Path == "/v1/command" && answer.StatusCode == http.StatusOK {
+			giveUp()
+			<-answer.Request.Context().Done()
+		}
+		return nil
+	}
+	proxy := httptest.NewServer(forward)
+	defer proxy.Close()
+	operator := c.operatorThrough(proxy)
+	defer operator.Close()
+	failure := healAfterAnHour(ctx, operator)
+	c.succeeds("status --json", time.Hour.String())
+	knownbug.Limit(t, failure)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/direct"
 	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/redis/wire"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // corked sends what is written while it has a cork in one packet, as it lies in the socket of a paused node.
@@ -49,7 +50,8 @@ func (g *stallingGateway) Count(time.Time) (int, *wire.Error) {
 }
 
 // writeAndClose sends requests, each in a record of its own, and TLS's close together, and fails unless that is known when the first is forwarded.
-func writeAndClose(t *testing.T, version uint16, requests ...string) error {
+// Padding comes before them, in an earlier read.
+func writeAndClose(t *testing.T, version uint16, padding string, requests ...string) error {
 	withCertificate := httptest.NewTLSServer(nil)
 	defer withCertificate.Close()
 	var seen, connected atomic.Bool
@@ -78,18 +80,25 @@ func writeAndClose(t *testing.T, version uint16, requests ...string) error {
 	c := tls.Client(socket, &tls.Config{InsecureSkipVerify: true, MaxVersion: version})
 	c.Handshake()
 	// The connection is not read while its DBSIZE waits for the cluster.
-	io.WriteString(c, "DBSIZE\r\n")
-	<-gateway.stalled
 	socket.cork = new(bytes.Buffer)
+	io.WriteString(c, "DBSIZE\r\n"+padding)
+	socket.cork.WriteTo(raw)
+	<-gateway.stalled
 	for _, request := range requests {
 		io.WriteString(c, request)
 	}
 	c.CloseWrite()
 	raw.Write(socket.cork.Bytes())
-	f.await("all has arrived", func() bool { return tcp.Unread(served) == socket.cork.Len() })
+	f.await("all has arrived", func() bool { return tcp.Unread(served) >= socket.cork.Len() })
+	if seen.Load() {
+		t.Error("a write was forwarded before the close had arrived")
+	}
 	close(gateway.resume)
 	defer raw.Close()
-	if io.ReadAll(c); !seen.Load() || connected.Load() {
+	if io.ReadAll(c); !seen.Load() {
+		t.Fatal("no write was forwarded")
+	}
+	if connected.Load() {
 		return fmt.Errorf("%s, %d records: the first write could start", tls.VersionName(version), len(requests))
 	}
 	return nil
@@ -99,9 +108,17 @@ func TestAWriteDoesNotStartIfTLSWasClosedBehindIt(t *testing.T) {
 	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
 		const write = "SET a 1\r\n"
 		for _, requests := range [][]string{{write}, {strings.Repeat(write, 500)}, {strings.Repeat(write, 8000)}, slices.Repeat([]string{write}, 2000)} {
-			if err := writeAndClose(t, version, requests...); err != nil {
+			if err := writeAndClose(t, version, "", requests...); err != nil {
 				t.Error(err)
 			}
 		}
 	}
+}
+
+func TestKnownW41TLSsCloseIsSeenInAStreamOfRequests(t *testing.T) {
+	knownbug.Expect(t, "W41", writeAndClose(t, tls.VersionTLS13, strings.Repeat("\r\n", 20_000), strings.Repeat("SET a 1\r\n", 8000)))
+}
+
+func TestKnownW41TLSsCloseIsSeenBehindAWriteThatHasBeenRead(t *testing.T) {
+	knownbug.Expect(t, "W41", writeAndClose(t, tls.VersionTLS13, "SET a 1\r\n"))
 }

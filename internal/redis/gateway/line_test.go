@@ -165,6 +165,22 @@ func TestAWriteIsNotSentOnceItsSenderHasGone(t *testing.T) {
 	call(t, g).script("GET k => nil")
 }
 
+// A read may have been answered since the caller was last seen, however short a time ago that was.
+func TestACallerIsAskedAgainOnceItsWriteHasBeenLaunched(t *testing.T) {
+	hungUp := false
+	pauses := newPauseWatch(discard)
+	c := &caller{gateway: &Gateway{pauses: pauses}, sender: &resp.Sender{HungUp: func() bool { return hungUp }}}
+	write := &resp.Forwarded{Writes: true, Received: pauses.start}
+	if err := c.mayWrite(write, 0, pauses.start); err != nil {
+		t.Fatal(err)
+	}
+	hungUp = true
+	launched := pauses.start.Add(senderTrust / 4)
+	if err := c.mayWrite(write, pauses.instant(launched), launched.Add(senderTrust/4)); err != errHungUp {
+		t.Errorf("the write got %v after its caller had hung up", err)
+	}
+}
+
 func TestWritesThatSatOutAPauseAreRefused(t *testing.T) {
 	p := newPauseWatch(discard)
 	at := func(d time.Duration) time.Time { return p.start.Add(d) }

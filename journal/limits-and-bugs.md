@@ -50,6 +50,8 @@ The review also found that porting the tests to gateways had weakened some.
 | The audit's dialogues | They retried a node's codes at gateways. | Each retries only its own. |
 | A node's count | Any reply but a number passed. | Each outcome has its code. |
 
+The simulator's check of lateness had also gained two excuses, for a pause and a swapped disk. With them, each of 15 planted bugs that make holds late is still caught. Over 60 seeds, `copies-lose-a-second` fails the same three with the excuses as without. Of the three mutants of hang-ups, `hang-up-before-read` passed every test of the gateway, and now has its own.
+
 ## What was not moved
 
 The rows that a mechanism closed were deleted: see [no-watch](no-watch.md), [one-door](one-door.md), [guarded-keys](guarded-keys.md) and [remnants](remnants.md). No row about security, hangs or speed became an assumption. L45 is the clearest case: from memory, etcd resumes with a majority after a power cut, so waiting for all five stays a known issue.

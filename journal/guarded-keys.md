@@ -28,6 +28,19 @@ A check of a key that it only reads does not count, since a resend would pass th
 
 **Claims are guarded by their form.** So those of older releases are too, with no migration. `PERSIST` and `PEXPIRE XX` pass, since neither can turn a sale back into a hold.
 
+**A claim's value is no condition.** The first design took any `IFEQ`, and only warned of this one. An independent test then held two places, paid with `PERSIST`, and delivered the hold's own
+`DELIFEQ claim 2` late. The value is the amount before and after the sale, so the check passed, and the places sold twice. `SET IFEQ` and `CAS.DO` did the same, and the latter deleted the sold seat too.
+
+| Option | Verdict |
+|---|---|
+| Let `IFEQ` count while the claim has a timer | It is safe for that claim, but the same request would unlock the seats beside it, and a program would pass its tests on holds and fail at its first refund. |
+| Refuse every basket that has `IFEQ` on a claim which it writes | Each slot could do that alone. But it refuses orders that check their seats too, which are safe. |
+| Change a claim's value at its sale | Programs read the amount there. |
+| `IFEQ` on a claim checks as before, and unlocks nothing | **Chosen.** |
+
+The words of a request no longer show whether it is conditional, since only a key's slot knows that it is a claim. So each prepare says whether its own clauses are, and what they would get if nobody's were.
+The coordinator refuses once all parts have marks and none is conditional. That adds no round. A part runs its clauses twice only if it changes a guarded key on another part's condition.
+
 **`GUARDED` stops a whole transaction,** unlike other errors, even where it is the saved reply of an `ONCE` inside. Otherwise `MULTI`, `INCR refunds`, `DEL seat` would count a refund and keep the seat.
 
 **The refusal is saved** by `ONCE` and `CAS.DO`. If it were not, a later copy could apply once the key had been deleted and set again.
@@ -67,7 +80,6 @@ Subscribers are sent nothing, since the version that they would see is the same.
 ## What is left
 
 A resent `INCR` counts twice, and a seat that only `SET NX` has sold has no guard until the command is run. A late *conditional* write applies if its condition still holds, which [`CAS.CANCEL`](cancel.md) is for.
-`IFEQ` on a claim proves little, since its value is its amount before and after the sale.
 
 ```sh
 go run ./lab/mutants -run 'guard'

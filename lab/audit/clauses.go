@@ -68,7 +68,8 @@ func savedReplies(s *story) {
 			c.says("GUARDED", command, k+"a")
 			c.says("ERR", command, k+"p")
 		}
-		c.says("ERR", "SET %sa 9 IFEQ 2", k)
+		c.says("GUARDED", "SET %sa 9 IFEQ 2", k)
+		c.says("GUARDED", "DELIFEQ %sa 2", k)
 		c.says("ERR", "PEXPIREAT %sa %d XX", k, time.Now().UnixMilli()+anHour)
 		c.says("ERR", "DEL %sp", k)
 		c.says("OK", "POOL.SET %sp 1", k)

@@ -49,6 +49,8 @@ type Options struct {
 	// Patience bounds each search for a linearization; one minute by default. Running out
 	// of it breaks the promise: nothing has been shown.
 	Patience time.Duration
+	// AllGuardedFrom, unless zero, is when `tutti guard` was first run. Any key may have been guarded since.
+	AllGuardedFrom time.Duration
 	// Wide picks the keys that requests link into groups too large for a search. They are judged by what their
 	// values and versions prove (trace.go, tally.go), so no value or claim should be written twice.
 	// No request may have both such a key and another.
@@ -86,7 +88,7 @@ func Check(ops []*Op, o Options) Verdicts {
 	o.Late, o.Patience = cmp.Or(o.Late, time.Second), cmp.Or(o.Patience, time.Minute)
 	o.UnderWay = cmp.Or(o.UnderWay, 1500*time.Millisecond)
 	o.Outages = slices.SortedFunc(slices.Values(o.Outages), func(a, b Outage) int { return cmp.Compare(a.From, b.From) })
-	refusals := checkRefusals(ops)
+	refusals := checkRefusals(ops, o.AllGuardedFrom)
 	ops, sameReply := joinSends(ops)
 	j := newJudge()
 	j.count(ops)

@@ -80,6 +80,8 @@ type Access struct {
 	// IfValue and IfVersion are the condition's operand.
 	IfValue   string `json:"ifValue,omitempty"`
 	IfVersion uint64 `json:"ifVersion,omitempty"`
+	// IsClaim says that the key is a claim, whose value is no condition for changing a guarded key.
+	IsClaim bool `json:"isClaim,omitempty"`
 	// Blamed is set if a refusal named this key's clause as its reason.
 	Blamed bool `json:"blamed,omitempty"`
 
@@ -180,10 +182,14 @@ func (op *Op) Writes() bool {
 	return slices.ContainsFunc(op.Keys, func(a Access) bool { return a.Then != Nothing })
 }
 
-// conditional reports whether the request names the version or the value of a key that it writes.
+// conditional reports whether the request names the version of a key that it writes, or the value of one that is no claim.
 func (op *Op) conditional() bool {
-	return slices.ContainsFunc(op.Keys, func(a Access) bool { return a.Then != Nothing && a.If != Present && a.needsPresent() })
+	return slices.ContainsFunc(op.Keys, func(a Access) bool {
+		return a.Then != Nothing && a.If != Present && a.needsPresent() && !a.checksAmount()
+	})
 }
+
+func (a Access) checksAmount() bool { return a.If == ValueIs && a.IsClaim }
 
 func (op *Op) mayApply() bool { return op.Outcome != Refused && op.Outcome != NotApplied }
 

@@ -7,7 +7,7 @@ import (
 
 // checkRefusals checks that the history has a reason for each GUARDED and CANCELLED. To the other checks
 // those are requests that were not applied, which a store could say of any.
-func checkRefusals(sends []*Op) Verdict {
+func checkRefusals(sends []*Op, allGuardedFrom time.Duration) Verdict {
 	guarded, cancelled := earliest{}, earliest{}
 	for _, op := range sends {
 		if op.Cancels {
@@ -28,7 +28,8 @@ func checkRefusals(sends []*Op) Verdict {
 		}
 		if op.Barred {
 			// A condition covers all of a request that Guards. In a transaction it covers only its own command.
-			barred := func(a Access) bool { return (op.Blind || a.overwritesBlindly()) && guarded.by(a.Key, op.End) }
+			all := allGuardedFrom != 0 && allGuardedFrom <= op.End
+			barred := func(a Access) bool { return (op.Blind || a.overwritesBlindly()) && (all || guarded.by(a.Key, op.End)) }
 			if v.Checked++; op.Guards && op.conditional() || !slices.ContainsFunc(op.Keys, barred) {
 				v.Fail("%v is no blind write of a key that can have been guarded", op)
 			}
@@ -39,7 +40,7 @@ func checkRefusals(sends []*Op) Verdict {
 
 // overwritesBlindly reports whether an access changes a key that is present, without naming its value or version.
 func (a Access) overwritesBlindly() bool {
-	return a.Then != Nothing && a.If != Absent && a.If != ValueIs && a.If != VersionIs
+	return a.Then != Nothing && (a.checksAmount() || a.If != Absent && a.If != ValueIs && a.If != VersionIs)
 }
 
 // earliest has the first time at which something may have happened to each key.

@@ -27,7 +27,7 @@ func TestARefusalNeedsAReason(t *testing.T) {
 		"a cancel of another request":    {Op{Cancels: true, Request: "s"}, cancelled, false},
 		"a cancel that comes afterwards": {Op{Start: 4, Cancels: true, Request: "r"}, cancelled, false},
 	} {
-		if err := (Verdicts{checkRefusals([]*Op{&c.reason, &c.refused})}).Err(); (err == nil) != c.fair {
+		if err := (Verdicts{checkRefusals([]*Op{&c.reason, &c.refused}, 0)}).Err(); (err == nil) != c.fair {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

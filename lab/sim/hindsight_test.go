@@ -24,7 +24,7 @@ func TestNoChainOfNewPoolsOrEndingTimersHoldsAWatcherBack(t *testing.T) {
 		"takes":            {"DEL c", "TAKE {b}pool# {b}claim# 1 OF 6 PX 600000"},
 		"unwatched claims": {"DEL c", "TAKE {b}pool# claim#{b} 1 OF 6"},
 		"confirms":         {"CAS.DO r#{b} TAKE {b}pool# {b}claim# 1 OF 6 PX 600000", "PERSIST {b}claim#"},
-		"releases":         {"CAS.DO r#{b} TAKE {b}pool# {b}claim# 1 OF 6", "IFEQ {b}claim# 1 DEL {b}claim#"},
+		"releases":         {"CAS.DO r#{b} TAKE {b}pool# {b}claim# 1 OF 6 SET owner#{b} ann", "IFEQ owner#{b} ann DEL owner#{b} DEL {b}claim#"},
 		"short holds":      {"SET {b}other# x PX 30", "SET {b}seat# x PX 10"},
 		"checks":           {"CAS.SET {b}seat# 0 x {b}other# 0 x PX 30", "IFEQ {b}seat# x"},
 	} {
@@ -71,9 +71,10 @@ func TestASecondWatchersSnapshotLacksAPoolThatTheFirstHasSeenEnd(t *testing.T) {
 	t.Parallel()
 	onPatientStage(t, func(s *story) {
 		s.exchange("CAS.DO {b}request TAKE {b}p {b}p0 1 OF 6")
+		s.exchange("SET a ann")
 		first := s.watchPools()
 		first.history()
-		_, release := s.coordinate("CAS.DO d IFEQ {b}p0 1 DEL {b}p0 DEL a", upToTheDecision)
+		_, release := s.coordinate("CAS.DO d IFEQ a ann DEL {b}p0 DEL a", upToTheDecision)
 		s.coordinate("CAS.DO {d}2 TAKE {b}p {b}p1 1 OF 6 DEL {a}2", upToTheDecision)
 		release(9 * stepsInAll)
 		first.history()
@@ -178,6 +179,9 @@ func TestAWatchedPoolComesAndGoesWithItsClaims(t *testing.T) {
 	onPatientStage(t, func(s *story) {
 		var watchers []*rowWatcher
 		var open []func(int)
+		for i := range 3 {
+			s.exchange(fmt.Sprintf("MSET owner{b}p%d ann owner{b}q%[1]d ann", i))
+		}
 		for turn := range 2000 {
 			if turn%41 == 0 {
 				watchers = append(watchers, s.watchPools())
@@ -186,7 +190,8 @@ func TestAWatchedPoolComesAndGoesWithItsClaims(t *testing.T) {
 			claim := pool + pick(s.rand, "0", "1", "2")
 			take := fmt.Sprintf("TAKE %s %s 1 OF 6", pool, claim)
 			check := "IFEQ " + claim + " 1"
-			clause := pick(s.rand, take, take+" PX 20", take+" PX 60", check+" DEL "+claim, check+" DEL "+claim, "PERSIST "+claim, check+" PEXPIRE "+claim+" 30", check)
+			owned := fmt.Sprintf("%s IFEQ owner%s ann PERSIST owner%[2]s", check, claim)
+			clause := pick(s.rand, take, take+" PX 20", take+" PX 60", owned+" DEL "+claim, owned+" DEL "+claim, "PERSIST "+claim, owned+" PEXPIRE "+claim+" 30", check)
 			switch {
 			case s.chance(0.1):
 				s.exchange(fmt.Sprintf("CAS.DO r%d{b} SET c%[1]d{b} x PX 10 %s", turn, clause))

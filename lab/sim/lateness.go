@@ -105,7 +105,7 @@ func (t *timekeeping) noteMarks(now time.Duration, leader *ensemble.Peer) {
 
 // rules says how long a pool may count a claim whose time is up: for as long as a clock has lost, or keys were marked.
 func (m *market) rules() history.Options {
-	o := history.Options{Wide: m.Has}
+	o := history.Options{Wide: m.Has, AllGuardedFrom: m.guardedFrom}
 	for _, l := range m.w.ledgers[1:] {
 		o.Late = max(o.Late, longest(0)+l.lost)
 		for _, marked := range l.marked {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -27,6 +28,8 @@ type market struct {
 	// open is set while shoppers may go on, and shopping counts those who have not left.
 	open     bool
 	shopping int
+	// guardedFrom is when guard was first called, or zero.
+	guardedFrom time.Duration
 	// dismissals end the shoppers' coroutines.
 	dismissals []func()
 	// markedSince has when each part of a request that has marks was first seen.
@@ -113,9 +116,9 @@ func (m *market) crowd() {
 	from := history.Taking{Pool: m.Key(0, "field"), Of: 200}
 	for range 60 {
 		claim := workload.Claim(from, m.Key(0, m.Unique("claim")), 1+w.rand.IntN(4), w.upTo(m.Hold).Truncate(time.Millisecond)+time.Millisecond)
-		next := history.Access{Key: claim.Key, If: history.ValueIs, IfValue: claim.Value, Then: pick(w.rand, history.Expire, history.Delete)}
-		m.record(c, workload.Basket(m.RequestBeside(claim.Key), claim), timeout, func(*history.Op) {
-			if w.chance(0.3) {
+		next := history.Access{Key: claim.Key, If: history.VersionIs, Then: pick(w.rand, history.Expire, history.Delete)}
+		m.record(c, workload.Basket(m.RequestBeside(claim.Key), claim), timeout, func(op *history.Op) {
+			if next.IfVersion = op.Keys[0].Got; w.chance(0.3) && op.Outcome == history.Done {
 				m.record(c, workload.Basket(m.RequestBeside(m.Key(w.rand.IntN(2), "")), next), timeout, func(*history.Op) {})
 			} else if w.chance(0.2) {
 				m.record(c, workload.Sums(from.Pool), timeout, func(*history.Op) {})
@@ -127,6 +130,7 @@ func (m *market) crowd() {
 // guard does what `tutti guard` does, to the first page of each ensemble. The history must show nothing of that.
 func (m *market) guard() {
 	w := m.w
+	m.guardedFrom = cmp.Or(m.guardedFrom, w.now)
 	for _, l := range w.ledgers[1:] {
 		n, page := w.leader(l.id), &kv.GuardPage{Prefix: []byte(m.Name + "{")}
 		if n == nil || !m.open {

@@ -26,9 +26,10 @@ func TestAClaimThatIsDeletedAndTakenAgainChangesItsPoolsVersion(t *testing.T) {
 	onPatientStage(t, func(s *story) {
 		s.exchange("POOL.SET {b}pool 2")
 		s.exchange("POOL.TAKE {b}pool {b}ann 2")
+		s.exchange("SET {b}owner ann")
 		for _, request := range []string{"{d}1", "{d}2", "{d}3"} {
 			before := s.exchange("CAS.GET {b}pool").reply
-			s.coordinate("CAS.DO "+request+" IFEQ {b}ann 2 DEL {b}ann TAKE {b}pool {b}ann 2", 9*stepsInAll)
+			s.coordinate("CAS.DO "+request+" IFEQ {b}owner ann PERSIST {b}owner DEL {b}ann TAKE {b}pool {b}ann 2", 9*stepsInAll)
 			s.require(s.exchange("CAS.GET {b}pool").reply != before, "the pool is still %q", before)
 			sums, amount := s.exchange("POOL.GET {b}pool").reply, s.exchange("GET {b}ann").reply
 			s.require(sums == "*3\r\n:2\r\n:0\r\n:2\r\n" && amount == "$1\r\n2\r\n", "the sums are %q, and the claim is %q", sums, amount)

@@ -105,8 +105,11 @@ func (s *Shopper) mixSeveral(r row) {
 func (s *Shopper) mixPool(r row) {
 	claim := s.mixedClaim(r)
 	claim.If = history.Always
-	commands := []Command{takeFromPool(claim), takeFromPool(claim), deleteAll([]string{claim.Key}),
-		single(history.Access{Key: claim.Key, If: history.ValueIs, IfValue: claim.Value, Then: history.Delete}, oneOrRefused, "DELIFEQ", claim.Key, claim.Value), Stock(r.annex("pool"), s.Random.IntN(7))}
-	s.Do(commands[s.Random.IntN(len(commands))])
+	commands := []Command{takeFromPool(claim), takeFromPool(claim), deleteAll([]string{claim.Key}), deleteByAmount(claim), Stock(r.annex("pool"), s.Random.IntN(7))}
+	if i := s.Random.IntN(len(commands) + 1); i < len(commands) {
+		s.Do(commands[i])
+	} else {
+		s.releaseClaim(claim.Key)
+	}
 	s.Do(Sums(claim.Taking.Pool))
 }

@@ -246,6 +246,9 @@ func (s *Shopper) tryToUndo(sold []history.Access) {
 	if a.Then == history.Set {
 		attempts = append(attempts, setAll(withOthers, s.Market.Unique("v"), history.Always, 0))
 	}
+	if a.IsClaim {
+		attempts = append(attempts, deleteByAmount(*a), Basket(request, change([]history.Access{*a}, remove)...))
+	}
 	// A write that a plain connection abandons could run after the refund, and would then be allowed.
 	if s.Spans {
 		s.Do(barred(attempts[s.Random.IntN(len(attempts))]))
@@ -257,9 +260,9 @@ func (s *Shopper) tryToUndo(sold []history.Access) {
 func change(written []history.Access, how history.Access) (keys []history.Access) {
 	for _, was := range written {
 		a := how
-		a.Key, a.If, a.IfValue = was.Key, history.ValueIs, was.Value
+		a.Key, a.If, a.IfValue, a.IsClaim = was.Key, history.ValueIs, was.Value, was.IsClaim || was.Then == history.Claim
 		if was.Then == history.Claim && a.Then == history.Set {
-			a = history.Access{Key: was.Key, If: history.Present, Then: history.Expire, Value: was.Value}
+			a = history.Access{Key: was.Key, If: history.Present, Then: history.Expire, Value: was.Value, IsClaim: true}
 		}
 		keys = append(keys, a)
 	}
@@ -273,13 +276,31 @@ func (s *Shopper) refund() {
 	}
 	keys := change(s.owned[0], history.Access{Then: history.Delete})
 	op := s.insist(Basket(s.Market.RequestBeside(keys[0].Key), keys...))
-	gone := op.Answered()
-	for i := 0; i < len(keys) && op.Outcome == history.Refused; i++ {
-		gone = s.Do(single(keys[i], oneOrRefused, "DELIFEQ", keys[i].Key, keys[i].IfValue)).Answered() && gone
+	gone := op.Answered() || op.Barred
+	for i := 0; i < len(keys) && (op.Outcome == history.Refused || op.Barred); i++ {
+		if keys[i].IsClaim {
+			gone = s.releaseClaim(keys[i].Key) && gone
+		} else {
+			gone = s.Do(single(keys[i], oneOrRefused, "DELIFEQ", keys[i].Key, keys[i].IfValue)).Answered() && gone
+		}
 	}
 	if gone {
 		s.owned = s.owned[1:]
 	}
+}
+
+// releaseClaim deletes one by the version that it reads, and reports whether that was answered.
+func (s *Shopper) releaseClaim(key string) bool {
+	op := s.Do(Read(key))
+	if op.Answered() && op.Keys[0].Saw.Present {
+		op = s.Do(Release(Seat{key, op.Keys[0].Saw.Version}))
+	}
+	return op.Answered()
+}
+
+// deleteByAmount must never delete the claim.
+func deleteByAmount(claim history.Access) Command {
+	return single(history.Access{Key: claim.Key, If: history.ValueIs, IfValue: claim.Value, IsClaim: true, Then: history.Delete}, oneOrRefused, "DELIFEQ", claim.Key, claim.Value)
 }
 
 // stand buys standing room without CAS.DO.
@@ -301,18 +322,18 @@ func (s *Shopper) stand() {
 	pool, extend := claim.Taking.Pool, history.Access{Key: key, Then: history.Expire, TTL: s.ttl()}
 	next := []Command{
 		single(history.Access{Key: key, Then: history.Expire}, persisted, "PERSIST", key),
-		single(history.Access{Key: key, If: history.ValueIs, IfValue: claim.Value, Then: history.Delete}, oneOrRefused, "DELIFEQ", key, claim.Value),
+		deleteByAmount(claim),
 		Release(Seat{key, op.Keys[0].Got}),
 	}
 	if claim.TTL != 0 {
 		next = append(next, single(extend, seeing(sawPresence), "PEXPIRE", key, milliseconds(extend.TTL), "XX"))
 	} else {
-		extend.If, extend.IfValue = history.ValueIs, claim.Value
+		extend.If, extend.IfVersion = history.VersionIs, op.Keys[0].Got
 		next = append(next, Basket(s.Market.RequestBeside(key), extend))
 	}
 	// A write that a plain connection abandons could run once the claim is gone, and would then be allowed.
 	if claim.TTL == 0 && s.Spans {
-		next = append(next, forbidden(pool, "DEL", pool), forbidden(pool, "SET", pool, "99"), forbidden(key, "INCR", key), forbidden(key, "SET", key, "99", "IFEQ", claim.Value))
+		next = append(next, forbidden(pool, "DEL", pool), forbidden(pool, "SET", pool, "99"), forbidden(key, "INCR", key), forbidden(key, "CAS.SET", key, fmt.Sprint(op.Keys[0].Got), "99"))
 	}
 	s.Do(next[s.Random.IntN(len(next))])
 	s.Do(Sums(pool))

@@ -325,13 +325,19 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 	}
 }
 
-// refusal returns that of the first clause that is known to fail.
+// refusal returns that of the first clause that is known to fail. Only once every part has its marks is it known whether the request is conditional.
 func (c *Coordinator) refusal() (first Result) {
+	blind := !slices.ContainsFunc(c.parts, func(p part) bool { return !p.marked || p.vote.Conditional })
 	for i := range c.parts {
-		if p := &c.parts[i]; p.tried && !p.vote.Applied() {
-			failed := 1 + p.sent[min(max(p.vote.Failed, 1), len(p.sent))-1]
+		p := &c.parts[i]
+		result := &p.vote.Result
+		if blind {
+			result = &p.vote.IfBlind
+		}
+		if (p.tried || blind) && !result.Applied() {
+			failed := 1 + p.sent[min(max(result.Failed, 1), len(p.sent))-1]
 			if first.Applied() || failed < first.Failed {
-				first = Result{Failed: failed, Error: p.vote.Error}
+				first = Result{Failed: failed, Error: result.Error}
 			}
 		}
 	}

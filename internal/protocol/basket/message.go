@@ -282,18 +282,22 @@ type Vote struct {
 	Watched bool
 	// Lasts, unless zero, is how many microseconds the first timer among its keys had left.
 	Lasts int64
+	// Conditional is set if its own clauses make the request so. IfBlind is their refusal, if any, should those of no part do that.
+	Conditional bool
+	IfBlind     Result
 }
 
 // Append encodes v.
 func (v *Vote) Append(b []byte) []byte {
 	b = v.Turn.append(v.Result.Append(codec.AppendBool(b, v.Busy)))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, v.Stamps), v.Size), v.Copied)
-	return codec.AppendInt(codec.AppendBool(codec.AppendBool(b, v.Closes), v.Watched), v.Lasts)
+	b = codec.AppendInt(codec.AppendBool(codec.AppendBool(b, v.Closes), v.Watched), v.Lasts)
+	return v.IfBlind.Append(codec.AppendBool(b, v.Conditional))
 }
 
 func readVote(r *codec.Reader) Vote {
 	const mostBytes = math.MaxInt / MaxSlots
-	return Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes), r.Bool(), r.Bool(), r.Int()}
+	return Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes), r.Bool(), r.Bool(), r.Int(), r.Bool(), ReadResult(r)}
 }
 
 // Saving is how a request's reply is saved under its key. It is zero if the reply is not.

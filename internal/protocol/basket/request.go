@@ -95,6 +95,7 @@ type Name struct {
 // Terms is what all of a request's clauses have to do with guarded keys. It is zero for a command on several keys.
 type Terms struct {
 	// Conditional lets them change guarded keys. It is set if one of them names the version or the value of a key that another writes.
+	// Only that key's slot can tell that it is a claim, whose value does not count. Its Vote says so.
 	Conditional bool
 	// Guards makes the keys that they write guarded.
 	Guards bool
@@ -182,7 +183,7 @@ func Parse(args [][]byte) (*Request, error) {
 	if r.Clauses, err = parseClauses(nil, words, Take, MaxClauses); err != nil {
 		return nil, err
 	}
-	r.Terms = Terms{Conditional: checksWhatItWrites(r.Clauses), Guards: true}
+	r.Terms = Terms{Conditional: ChecksWhatItWrites(r.Clauses, func([]byte) bool { return true }), Guards: true}
 	var room [4][]byte
 	pools := room[:0]
 	for i := range r.Clauses {
@@ -210,12 +211,13 @@ func (c *Clause) needsPresence() bool {
 	return c.Verb == IfEqual || c.Verb == IfVersion && c.Number != 0
 }
 
-func checksWhatItWrites(clauses []Clause) bool {
+// ChecksWhatItWrites reports whether a key that some clauses write has a check of its version, or one of its value that counts.
+func ChecksWhatItWrites(clauses []Clause, valueCounts func(key []byte) bool) bool {
 	var room [usualClauses][]byte
 	checked := room[:0]
 	for i := range clauses {
-		if clauses[i].needsPresence() {
-			checked = append(checked, clauses[i].Key)
+		if c := &clauses[i]; c.needsPresence() && (c.Verb == IfVersion || valueCounts(c.Key)) {
+			checked = append(checked, c.Key)
 		}
 	}
 	slices.SortFunc(checked, bytes.Compare)

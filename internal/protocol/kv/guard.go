@@ -18,16 +18,16 @@ const (
 	Blind Terms = iota
 	// Retiming is for a write that takes a timer away, or changes one that runs. It is enough for a claim, whose sale it cannot undo.
 	Retiming
-	// Conditional is for a request that has named the version or the value of a key that it writes.
+	// Conditional is for a request that has named the version of a key that it writes, or the value of one that is no claim.
 	Conditional
 )
 
 // The first word of these errors is their code.
 var (
 	errGuardedKey = errors.New("GUARDED the key is guarded, so nothing was changed; use CAS.SET or CAS.DEL with its version, SET IFEQ or DELIFEQ " +
-		"with its value, or a CAS.DO that has IFEQ or a nonzero IFVER on a key that it writes")
+		"with its value, or a CAS.DO that has IFEQ or a nonzero IFVER on a key that it writes; IFEQ on a claim does not count")
 	errGuardedClaim = errors.New("GUARDED the key is a claim, so nothing was changed; use PERSIST, PEXPIRE with XX, CAS.DEL with its version, " +
-		"or a CAS.DO that has IFEQ or a nonzero IFVER on a key that it writes")
+		"or a CAS.DO that has IFEQ or a nonzero IFVER on a key that it writes; IFEQ on a claim does not count, since a sale leaves its value as it is")
 )
 
 // Writer is a transaction's view for writing on some terms.
@@ -38,6 +38,15 @@ type Writer struct {
 
 // On returns the Writer for some terms.
 func (tx *Txn) On(terms Terms) Writer { return Writer{tx, terms} }
+
+// TermsByValue returns those that a request earns by naming a key's value. A claim has the same value when held and when
+// sold, so a request that was made for the hold would pass that check after the sale.
+func (tx *Txn) TermsByValue(key []byte) Terms {
+	if e, _ := tx.protected(key); e.Form() == table.ClaimForm {
+		return Blind
+	}
+	return Conditional
+}
 
 // Set writes a key. The slices must stay unchanged until the request finishes.
 func (w Writer) Set(key, value []byte, expiry table.Timer) {

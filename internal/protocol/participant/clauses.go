@@ -16,7 +16,7 @@ func Do(tx *kv.Txn, r *basket.Request) basket.Result {
 	if saved, found := savedResult(tx, r.Key, &saving); found {
 		return saved.Result
 	}
-	result := run(tx, r.Terms, r.Clauses)
+	result := run(tx, ownTerms(tx, r.Terms, r.Clauses), r.Clauses)
 	result.Found = nil
 	saveResult(tx, r.Key, &saving, &result)
 	return result
@@ -51,6 +51,13 @@ func saveResult(tx *kv.Txn, request []byte, d *basket.Saving, result *basket.Res
 		when := dating{named: uint64(d.NamedLoss), heard: uint64(replies.LastLoss())}
 		replies.Keep(request, d.Fingerprint, when.append(result.Append(room[:0])), d.Keep)
 	}
+}
+
+// ownTerms returns what some clauses earn by themselves, of the terms that their request's words show.
+func ownTerms(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) basket.Terms {
+	valueCounts := func(key []byte) bool { return tx.TermsByValue(key) == kv.Conditional }
+	terms.Conditional = terms.Conditional && basket.ChecksWhatItWrites(clauses, valueCounts)
+	return terms
 }
 
 // run applies all the clauses or, if any fails, none. It then names the first that does.

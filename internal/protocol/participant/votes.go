@@ -41,7 +41,11 @@ func Check(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 // Prepare marks the keys of some clauses, if they would all apply, and it is the request's turn.
 func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	b, parts, before := newBallot(tx, &p, clauses), marks.PartsOf(tx), tx.Save()
-	vote := basket.Vote{Result: rehearse(tx, p.Terms, clauses)}
+	own := ownTerms(tx, p.Terms, clauses)
+	vote := basket.Vote{Result: rehearse(tx, own, clauses), Conditional: own.Conditional}
+	if !vote.Applied() && own != p.Terms {
+		vote.IfBlind, vote.Result = vote.Result, rehearse(tx, p.Terms, clauses)
+	}
 	passes := vote.Applied() && !tx.Blocked()
 	isBehind := passes && b.turn().Ahead > 0
 	if passes && !isBehind {

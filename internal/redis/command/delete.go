@@ -43,5 +43,5 @@ func delex(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 }
 
 func (c condition) delete(tx *kv.Txn, key []byte) bool {
-	return c.holds(tx.Get(key)) && tx.On(c.terms()).Delete(key)
+	return c.holds(tx.Get(key)) && tx.On(c.terms(tx, key)).Delete(key)
 }

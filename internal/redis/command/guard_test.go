@@ -1,7 +1,6 @@
 package command
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // blindWrites has every command that can change @ without naming its version or its value, which is 2 and has a timer.
@@ -28,7 +26,7 @@ func TestNoBlindWriteChangesAGuardedKey(t *testing.T) {
 		"CAS.DO r SET @ 2 PX 900":                   ", PERSIST @, PEXPIRE @ 5 XX",
 		"SET @ 2\nCAS.DO r PEXPIRE @ 900":           ", PERSIST @",
 		"CAS.SET @ 0 1\nSET @ 2 IFEQ 1 PX 900":      ", PERSIST @",
-		"POOL.TAKE pool @ 2 OF 9 PX 900":            "",
+		"POOL.TAKE pool @ 2 OF 9 PX 900":            ", DELIFEQ @ 2, DELEX @ IFEQ 2, SET @ 2 IFEQ 2 PX 5, SET @ 2 IFEQ 2 KEEPTTL",
 		"CAS.DO r SET @ 1 SET @ 2 PX 5 PEXPIRE @ 9": "",
 	} {
 		for line := range strings.SplitSeq(strings.ReplaceAll(blindWrites+more, "@", "seat"), ",") {
@@ -165,6 +163,38 @@ func TestGuardsHoldAcrossSlots(t *testing.T) {
 	}
 }
 
+func TestAClaimsValueUnlocksNothing(t *testing.T) {
+	for clauses, want := range map[string]string{
+		"IFEQ {c} 2 DEL {c}":                                  "GUARDED the key is a claim",
+		"IFEQ {c} 2 PEXPIRE {c} 5":                            "GUARDED the key is a claim",
+		"IFEQ {c} 2 DEL {s} DEL {c}":                          "GUARDED the key is guarded",
+		"IFEQ {c} 2 PERSIST {c} DEL {s}":                      "GUARDED the key is guarded",
+		"IFEQ {c} 2 IFEQ {s} sold DEL {c}":                    "GUARDED the key is a claim",
+		"IFEQ {c} 2 DEL {c} IFEQ {d} 3 DEL {d}":               "GUARDED the key is a claim",
+		"IFEQ {c} 2 DEL {c} IFEQ {s} held DEL {s}":            "[0 3]",
+		"IFEQ {c} 2 PERSIST {c}":                              "[1 ",
+		"IFEQ {c} 2 DEL {c} IFEQ {s} sold DEL {s}":            "[1 0 0]",
+		"IFVER {c} latest DEL {c} DEL {s}":                    "[1 0 0]",
+		"IFEQ {c} 2 DEL {c} IFVER {d} latest DEL {d} DEL {s}": "[1 0 0 0]",
+	} {
+		for _, spans := range []bool{false, true} {
+			l := newLeader(t)
+			l.expect("POOL.TAKE {c}p {c} 2 OF 9\nPOOL.TAKE {d}p {d} 3 OF 9\nCAS.SET {s} 0 sold")
+			var got string
+			if line := "CAS.DO r " + clauses; spans {
+				got = l.upTo("", l.begin(line, 1)).outcome()
+			} else {
+				got = "[" + strings.ReplaceAll(l.say(line), ":", "") + "]"
+			}
+			if !strings.Contains(got, want) {
+				t.Errorf("%s gives %s (across slots: %t)", clauses, got, spans)
+			} else if !strings.HasPrefix(want, "[1") {
+				l.expect("MGET {c} {d} {s} => 2 3 sold\nPTTL {c} => :-1")
+			}
+		}
+	}
+}
+
 func TestADraftDoesNotOverwriteWhatHasSinceBeenSold(t *testing.T) {
 	l := newLeader(t)
 	var draft kv.Draft
@@ -222,17 +252,4 @@ func TestGuardingReachesMarkedKeysHoweverTheirRequestsEnd(t *testing.T) {
 		l.settle()
 		l.expect("DEL sa => -GUARDED\nDEL sb => -GUARDED\nDEL sc => " + map[bool]string{true: "-GUARDED", false: ":0"}[commits])
 	}
-}
-
-func TestKnownW99ALateReleaseByValueUndoesASoldClaim(t *testing.T) {
-	l := newLeader(t)
-	l.expect(`
-		POOL.SET p 2
-		POOL.TAKE p claim 2 PX 900
-		PERSIST claim => :1`)
-	var failure error
-	if l.answer(callOf(fields("DELIFEQ claim 2")), false) == ":1\r\n" {
-		failure = errors.New("the release that was made for the hold has deleted the sale")
-	}
-	knownbug.Expect(t, "W99", failure)
 }

@@ -21,6 +21,19 @@ func callOf(args Args) *Call {
 
 func fields(line string) Args { return bytes.Fields([]byte(line)) }
 
+// versioned is like fields, but replaces the word "latest" with the version of the key before it. An absent key fails that check.
+func (l *leader) versioned(line string) Args {
+	args := fields(line)
+	for i := range args {
+		if string(args[i]) == "latest" {
+			stored, _ := l.Keys.Get(args[i-1])
+			shown, _ := stored.Shown()
+			args[i] = fmt.Append(nil, max(uint64(shown.Version), 1))
+		}
+	}
+	return args
+}
+
 // commit runs a transaction, and applies it unless it is blocked.
 func (l *leader) commit(run func(*kv.Txn)) *kv.Txn {
 	tx := new(kv.Txn)
@@ -75,7 +88,7 @@ func (l *leader) answer(body Body, resp3 bool) string {
 
 // say is like run, but takes keys of any slots.
 func (l *leader) say(line string) string {
-	reply := strings.Fields(l.answer(callOf(fields(line)), true))
+	reply := strings.Fields(l.answer(callOf(l.versioned(line)), true))
 	return strings.Join(slices.DeleteFunc(reply, func(s string) bool { return s[0] == '$' || s[0] == '*' }), " ")
 }
 
@@ -146,11 +159,11 @@ func TestNamedRequestsAndPools(t *testing.T) {
 			POOL.GET p => :5 :2 :2
 			wait 100.05ms
 			POOL.GET p => :5 :0 :2
-			CAS.DO r3 IFEQ b 2 DEL b TAKE p b 5
+			CAS.DO r3 IFVER b latest DEL b TAKE p b 5
 			POOL.SET p 1
 			POOL.GET p => :1 :0 :5
 			DEL p => -ERR the pool has claims
-			DELIFEQ b 5 => :1
+			CAS.DEL b latest => :1
 			DEL p => :1`,
 		"a pool that OF made ends with its last claim": `
 			POOL.TAKE p a 7 OF 6 => _
@@ -162,8 +175,8 @@ func TestNamedRequestsAndPools(t *testing.T) {
 			wait 100.05ms
 			EXISTS p => :0
 			POOL.TAKE p a 1 OF 3
-			CAS.DO r IFEQ a 1 DEL a TAKE p b 5 OF 6 => -ERR the pool exists with another
-			DELIFEQ a 1 => :1
+			CAS.DO r IFVER a latest DEL a TAKE p b 5 OF 6 => -ERR the pool exists with another
+			CAS.DEL a latest => :1
 			EXISTS p => :0`,
 	} {
 		t.Run(name, func(t *testing.T) { newLeader(t).expect(script) })
@@ -199,7 +212,7 @@ func TestNoCommandDamagesAReplyOrAPool(t *testing.T) {
 	for _, key := range []string{"reply", "pool"} {
 		try(key, "DEL plain @, UNLINK @, GETDEL @, PEXPIRE @ 5, PEXPIRE @ 0, GETEX @ PX 5, BITOP NOT @ absent, POOL.TAKE other @ 1 OF 5")
 	}
-	try("claim", "SET @ 1 IFEQ 2, CAS.SET @ 3 1, SET @ 2 IFEQ 2 EXAT 5000, EXPIREAT @ 5000 XX")
+	try("claim", "SET @ 1 IFEQ 2, CAS.SET @ 3 1, CAS.SET @ 3 2 PXAT 5000000, SET @ 2 IFEQ 2 EXAT 5000, EXPIREAT @ 5000 XX")
 	try("reply", "PERSIST @, POOL.SET @ 1, CAS.DEL @ 1, CAS.SET @ 1 x")
 }
 

@@ -24,9 +24,9 @@ func TestAPoolsSumsAreThoseOfItsLiveClaims(t *testing.T) {
 			case n < 63:
 				l.say(fmt.Sprint("PERSIST ", claim))
 			case n < 75:
-				l.say(fmt.Sprintf("SET %d %d IFEQ %[2]d PX %d", claim, 1+claim%3, life))
+				l.say(fmt.Sprintf("CAS.SET %d latest %d PX %d", claim, 1+claim%3, life))
 			case n < 85:
-				l.say(fmt.Sprint("DELIFEQ ", claim, 1+claim%3))
+				l.say(fmt.Sprint("CAS.DEL ", claim, " latest"))
 			case n == 85:
 				l.sweep()
 			case n == 86:
@@ -38,7 +38,7 @@ func TestAPoolsSumsAreThoseOfItsLiveClaims(t *testing.T) {
 			}
 		}
 		for claim := range claims {
-			l.say(fmt.Sprintf("SET %d %d IFEQ %[2]d PX 1", claim, 1+claim%3))
+			l.say(fmt.Sprintf("CAS.SET %d latest %d PX 1", claim, 1+claim%3))
 		}
 		l.wait(time.Second)
 		if l.sweep(); l.Keys.Len() != 1 {

@@ -43,9 +43,9 @@ func (c condition) holds(e table.Entry, present bool) bool {
 }
 
 // terms returns those of a write whose condition holds. Only IFEQ names what the write replaces.
-func (c condition) terms() kv.Terms {
+func (c condition) terms(tx *kv.Txn, key []byte) kv.Terms {
 	if c.test == ifEqual {
-		return kv.Conditional
+		return tx.TermsByValue(key)
 	}
 	return kv.Blind
 }
@@ -116,11 +116,11 @@ func (o *options) store(tx *kv.Txn, name []byte, pairs Args) (stored bool, err *
 		}
 	}
 	for i := 0; i < len(pairs); i += 2 {
-		if o.lifetime == asBefore {
+		if terms := o.terms(tx, pairs[i]); o.lifetime == asBefore {
 			old, _ := tx.Get(pairs[i])
-			tx.On(o.terms()).Replace(pairs[i], pairs[i+1], old)
+			tx.On(terms).Replace(pairs[i], pairs[i+1], old)
 		} else {
-			put(tx, o.terms(), pairs[i], pairs[i+1], expiry)
+			put(tx, terms, pairs[i], pairs[i+1], expiry)
 		}
 	}
 	return true, nil

@@ -29,7 +29,7 @@ type spanning struct {
 }
 
 func (l *leader) begin(line string, seed int) *spanning {
-	r, _, err := basket.ParseAny(fields(line))
+	r, _, err := basket.ParseAny(l.versioned(line))
 	if err != nil {
 		l.t.Fatalf("%s: %v", line, err)
 	}
@@ -284,6 +284,8 @@ type market struct {
 }
 
 func (m *market) fill(pattern string) string {
+	// Versions differ in the oracle, so a basket unlocks a claim by a key that stands beside it.
+	pattern = strings.ReplaceAll(pattern, "$own", "IFEQ $c $v IFEQ $c.owner ann SET $c.owner ann")
 	pool := fmt.Sprintf("{%d}", m.IntN(2))
 	return strings.NewReplacer("$k", fmt.Sprint("k", m.IntN(4)), "$v", fmt.Sprint(1+m.IntN(2)), "$p", pool, "$c", fmt.Sprint(pool, m.IntN(4))).Replace(pattern)
 }
@@ -300,11 +302,12 @@ func (m *market) open(n int) {
 	for range 1 + m.IntN(4) {
 		line += " " + m.pick("IFVER $k 0,IFEQ $k $v,SET $k $v,SET $k $v,DEL $k,TAKE $p $c $v OF 4,TAKE $p $c $v OF 4 PX 99999,"+
 			"DEL $c,PERSIST $c,PEXPIRE $c 99999,IFEQ $c $v,IFEQ $p 4,IFVER $p 0,DEL $c TAKE $p $c $v OF 4,"+
-			"IFEQ $k $v SET $k 1,IFEQ $k $v SET $k 2,IFEQ $k $v DEL $k,IFEQ $c $v DEL $c,IFEQ $c $v PEXPIRE $c 99999,IFEQ $c $v DEL $c TAKE $p $c $v OF 4")
+			"IFEQ $k $v SET $k 1,IFEQ $k $v SET $k 2,IFEQ $k $v DEL $k,IFEQ $c $v DEL $c,"+
+			"$own DEL $c,$own PEXPIRE $c 99999,$own DEL $c TAKE $p $c $v OF 4")
 	}
 	switch n := m.IntN(12); {
 	case n == 0:
-		line = m.fill(fmt.Sprint("CAS.DO s", m.Int(), " IFEQ $c $v DEL $c DEL $p"))
+		line = m.fill(fmt.Sprint("CAS.DO s", m.Int(), " $own DEL $c DEL $p"))
 	case n <= 2:
 		line = allSeats
 	case n <= 4 && len(m.live) > 0:
@@ -369,6 +372,9 @@ func TestRequestsAcrossSlotsTakeEffectWholeAtTheirDecisions(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(40) {
 		m := &market{leader: newLeader(t), oracle: newLeader(t), Rand: rand.New(rand.NewPCG(seed, 0)), states: map[*spanning][]string{}}
+		for i := range 8 {
+			m.compare(m.leader, fmt.Sprintf("SET {%d}%d.owner ann", i/4, i%4))
+		}
 		for n := range 4000 {
 			for s := range m.states {
 				m.states[s] = append(m.states[s], m.oracle.say(allSeats))
@@ -391,7 +397,7 @@ func TestRequestsAcrossSlotsTakeEffectWholeAtTheirDecisions(t *testing.T) {
 				m.messages = slices.Replace(m.messages, i, i+min(m.IntN(8), 1), m.deliver(m.messages[i])...)
 			case event < 80:
 				m.compare(m.leader, m.pick("GET $k,SET $k $v,SET $k $v,DEL $k,GET $c,DEL $c,PERSIST $c,GET $p,DEL $p,"+
-					"SET $k 1 IFEQ $v,DELIFEQ $k $v,DELIFEQ $k $v,DELIFEQ $c $v,"+
+					"SET $k 1 IFEQ $v,DELIFEQ $k $v,DELIFEQ $k $v,DELIFEQ $c $v,CAS.DEL $c latest,"+
 					"POOL.GET $p,POOL.SET $p 4,POOL.TAKE $p $c $v,POOL.TAKE $p $c $v OF 4 PX 99999"))
 			default:
 				m.step(m.live[m.IntN(len(m.live))])

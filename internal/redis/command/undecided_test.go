@@ -13,7 +13,7 @@ func TestATakeWaitsForAClaimWhoseTimerMayHaveBeenShortened(t *testing.T) {
 		for _, timer := range []string{"", " PX 9000"} {
 			l := newLeader(t)
 			l.expect("POOL.SET {p} 1\nPOOL.TAKE {p} {p}c 1" + timer)
-			l.upTo(basket.ApplyCommand, l.begin("CAS.DO r IFEQ {p}c 1 "+clauses, 1))
+			l.upTo(basket.ApplyCommand, l.begin("CAS.DO r IFVER {p}c latest "+clauses, 1))
 			l.expect("POOL.TAKE {p} {p}d 1 => " + atFirst + "\nwait 21ms\nPOOL.TAKE {p} {p}d 1 => blocked")
 			l.settle()
 			l.expect("POOL.GET {p} => :1 :0 :0")
@@ -25,8 +25,8 @@ func TestAPoolDoesNotEndSoonerThanAnUndecidedTakeHasCountedOn(t *testing.T) {
 	l := newLeader(t)
 	l.expect("POOL.TAKE {p} {p}early 1 OF 5 PX 50\nPOOL.TAKE {p} {p}last 1 PX 100")
 	take := l.upTo(basket.DecideCommand, l.begin("CAS.DO r TAKE {p} {p}new 1 SET seat ann", 1))
-	l.expect("DELIFEQ {p}last 1 => blocked\nPEXPIRE {p}last 10 XX => blocked\nDELIFEQ {p}early 1 => :1\nPEXPIRE {p}last 110 XX => :1")
-	release := l.upTo(basket.PrepareCommand, l.begin("CAS.DO s IFEQ {p}last 1 DEL {p}last", 2))
+	l.expect("CAS.DEL {p}last latest => blocked\nPEXPIRE {p}last 10 XX => blocked\nCAS.DEL {p}early latest => :1\nPEXPIRE {p}last 110 XX => :1")
+	release := l.upTo(basket.PrepareCommand, l.begin("CAS.DO s IFVER {p}last latest DEL {p}last", 2))
 	l.serve(release.takeStep(0))
 	l.expect("GET {p}last => 1\nwait 111ms\nGET {p}last => _")
 	if got := l.upTo("", take).outcome(); got != "[0 1]" {

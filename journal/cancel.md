@@ -48,9 +48,15 @@ The day counts from the generation, which for a restore is when that began. A so
 |---|---|
 | Only that for ordinary replies | A crowd of losers uses that up, just when callers time out. In the test, 4 cancels then fit. |
 | Overdrawing the reserve, as a confirm may | A confirm frees the room of its hold, and a cancel frees nothing. A flood of cancels would also put its user in debt, and stop its own confirms across slots. |
-| The reserve, within the user's share | Over a thousand fit in a node of 2 MiB, which then has less than a sixth more than when it was full. Confirms and other users go on. **Chosen.** |
+| The reserve, within the user's share | Over a thousand fit in a node of 2 MiB, which then has less than a sixth more than when it was full. Confirms and other users go on. We chose this first, and it was not enough. |
+| That, after an allowance that only cancels draw on | Confirms cannot spend it, and a flood of cancels gets no more than before. **Chosen.** |
 
-A user whose confirms have spent its share gets `OOM` for a cancel, and can still send the request again, which writes nothing if it has run.
+An independent test filled nodes of 128 MiB with 189,000 holds, and confirmed them as any sale would. After 159,500 confirms every cancel got `OOM`, even the repeat of one that stood.
+Confirms overdraw the very share that a cancel had to fit in. But they do so in the room that their holds have freed, so the memory for cancels was still there.
+
+A fourth budget would have needed two more stored forms. Instead each node counts the cancels that it has led, times their copies, against an allowance as large as the reserve.
+A restart forgets that count, so the node's margin and the bound on debt still apply. A repeat replaces its record and needs no room. It keeps that record's budget and owner, since otherwise
+repeats could move cancellations into the reserve without a bound.
 
 ## Checks
 

@@ -1,6 +1,7 @@
 package ensemble
 
 import (
+	"bytes"
 	"cmp"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,8 @@ type Budgets struct {
 	Owners room.Owners
 	// Any lane changes shares.
 	shares [room.Purposes]room.Shares
+	// cancels counts what CAS.CANCEL has taken of its own allowance in the Reserve.
+	cancels room.Shares
 	// fills has the last word of each neighbour whose Fill is not zero.
 	fills map[quorum.NodeID]filling
 	// queued is kv.Queue.Bytes, and tickets is kv.Tickets.Bytes.
@@ -75,11 +78,11 @@ func (b budgeting) admit(tx *kv.Txn) kv.Outcome {
 	marked := saved
 	marked.Owners, marked.Lasts = nil, marksLast
 	for i := range changes {
-		if change := &changes[i]; change.Kind == table.Saved {
+		if change := &changes[i]; change.Kind != table.Saved {
+			marked.Bytes += change.Charge()
+		} else if _, lengthens := b.lengthened(tx, change); !lengthens {
 			saved.Bytes += change.Charge()
 			saved.Lasts = max(saved.Lasts, time.Duration(tx.Left(change.Expiry))*time.Microsecond)
-		} else {
-			marked.Bytes += change.Charge()
 		}
 	}
 	purpose := room.Replies
@@ -101,9 +104,22 @@ func (b budgeting) admit(tx *kv.Txn) kv.Outcome {
 		owner = saved.Client
 	}
 	for i := range changes {
-		changes[i].ChargeReply(purpose, owner)
+		if old, lengthens := b.lengthened(tx, &changes[i]); lengthens {
+			changes[i].Value = bytes.Clone(old.Value)
+		} else {
+			changes[i].ChargeReply(purpose, owner)
+		}
 	}
 	return kv.Done
+}
+
+// lengthened returns the cancellation that a change only gives a new timer. That needs no room, and stays on the same budget and owner.
+func (b budgeting) lengthened(tx *kv.Txn, change *table.Entry) (old table.Entry, found bool) {
+	if tx.Urgency() != kv.Cancelling || !change.IsCancellation() {
+		return old, false
+	}
+	old, _ = b.lead.peer.Keys.Get(change.Key)
+	return old, old.IsCancellation()
 }
 
 // takeReplies goes by the fullest of the members.
@@ -129,7 +145,7 @@ const briefReply = (table.ConfirmBytes + table.ReplyBytes) * 3 / 2
 func (b budgeting) takeReserve(need room.Need, tx *kv.Txn) bool {
 	p, env := b.lead.peer, b.lead.peer.env
 	elsewhere := tx.Urgency() == kv.Closing
-	closes, endsHold, paid := elsewhere || tx.Urgency() == kv.Cancelling, elsewhere, int64(0)
+	closes, endsHold, paid := elsewhere, elsewhere, int64(0)
 	for _, change := range tx.Changes() {
 		old, _ := p.Keys.Get(change.Key)
 		closes, endsHold = closes || table.Closes(&old, &change), endsHold || table.EndsHold(&old, &change)
@@ -138,6 +154,13 @@ func (b budgeting) takeReserve(need room.Need, tx *kv.Txn) bool {
 	shares := &env.Budgets.shares[room.Reserve]
 	if endsHold && (need.Bytes <= max(paid, briefReply) || !env.AnyFull || p.quorumBelow(room.Overfull)) {
 		return shares.Overdraw(env.Now, &env.Budget, need, need.Bytes <= paid)
+	}
+	if tx.Urgency() == kv.Cancelling {
+		// Confirms overdraw the share in the room that their holds have freed, so that is no reason to refuse a cancel.
+		// A restart forgets the allowance, and then only the node's margin and the bound on debt remain.
+		if closes = true; env.Budgets.cancels.TakeApart(env.Now, env.Budget.Room, need) {
+			return shares.Overdraw(env.Now, &env.Budget, need, !env.AnyFull || p.quorumBelow(room.Overfull))
+		}
 	}
 	return closes && shares.Take(env.Now, &env.Budget, room.Reserve, need)
 }

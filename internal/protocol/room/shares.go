@@ -65,6 +65,17 @@ func (s *Shares) Take(now mono.Time, b *Budget, p Purpose, need Need) bool {
 	return fits
 }
 
+// TakeApart is Take of an allowance as large as the Reserve, which only these Shares have drawn on. No record shows that
+// it came from there, so every copy of what has been taken through this node counts.
+func (s *Shares) TakeApart(now mono.Time, room int64, need Need) bool {
+	s.mu.Lock()
+	s.forgetEnded(now)
+	apart := Budget{Room: room, Used: Use{Reserve: s.total * int64(need.Copies)}}
+	s.mu.Unlock()
+	need.Owners = nil
+	return s.Take(now, &apart, Reserve, need)
+}
+
 // Overdraw is Take of the Reserve for the end of a hold, which no share binds. Paid says that the hold is known to free as much room.
 func (s *Shares) Overdraw(now mono.Time, b *Budget, need Need, paid bool) bool {
 	s.mu.Lock()

@@ -32,6 +32,12 @@ func ReadReply(value []byte) (owner uint32, body []byte) {
 	return 0, value[min(len(value), 1):]
 }
 
+// IsCancellation reports whether e stands for a request that CAS.CANCEL has stopped, and so has no reply.
+func (e *Entry) IsCancellation() bool {
+	_, body := ReadReply(e.Value)
+	return e.Form().isReply() && len(body) == 0
+}
+
 // ChargeReply says which budget a reply counts against, and whose share of that, unless the owner is zero.
 // Other entries stay as they are.
 func (e *Entry) ChargeReply(p room.Purpose, owner uint32) {

@@ -33,7 +33,17 @@ Errors were tried against nodes that refuse everything, or answer `TIMEOUT` (`Te
 
 ## Refusing two clients
 
-ioredis is easy. It asks for the map on a connection named `ioredis-cluster(refresher)`, which gets an error. phpredis says nothing of itself: its first words are `CLUSTER SLOTS`.
+ioredis asks for the map on a connection named `ioredis-cluster(refresher)`, so we thought it easy, and gave that an error. An independent test then found its calls still pending after 45 s, with 165 `error` events.
+It tries for a map for ever, and queues calls meanwhile. Our own driver had hidden that, by disconnecting at the first error. A call can fail only once the client is ready, and its other connections have no name.
+
+| Option | Result |
+|---|---|
+| An error for the map | The calls hang. It remains for an ioredis that does not name its library, whose other connections nothing could single out. |
+| A map with an address that does not answer | By the library's source, its ready check then fails, and it starts again. Not built. |
+| A true map, and no keys for an ioredis that asks `CLUSTER INFO` | `enableReadyCheck: false` would be served, and lose order. Not built. |
+| A map with no primary, and the gateway as a replica | The client sends `READONLY` on each connection to a replica, before any call. An ioredis that has sent that gets no keys, so every call fails with our text, in 5.11 and 6.2. A node gives the same map, and then says `NOTGATEWAY`. The price is that a plain client with `readOnly` is refused too. Chosen. |
+
+phpredis says nothing of itself: its first words are `CLUSTER SLOTS`.
 
 | Option | Result |
 |---|---|
@@ -42,7 +52,7 @@ ioredis is easy. It asks for the map on a connection named `ioredis-cluster(refr
 | The same, unless it has sent `INFO` first, as redis-py 4 does, or writes in lower case, as redis-rb does | We built this first. It passed with every library, and then refused one of our own tests, which asks on a bare socket. So it would refuse any operator who types `redis-cli CLUSTER SLOTS`. |
 | A silent client gets the host as a simple string, not a bulk one | phpredis rejects that map, and cannot connect. The others read it alike. Chosen. |
 
-Neither library passes on a reason ("Failed to refresh slots cache", "Couldn't map cluster keyspace"), so the gateway logs it once.
+phpredis passes on no reason ("Couldn't map cluster keyspace"), so the gateway logs it once.
 
 With that client gone, `CLUSTERDOWN_NOTAPPLIED` had [no reader left](loud-outages.md), and is deleted. phpredis's plain client throws on `NOTAPPLIED`.
 

@@ -16,6 +16,7 @@ The library throws on every error but those that begin with `ERR`, `NOSCRIPT` an
 A script may say `ERR` itself, so there only Tutti's own limits are reworded. `TestNoLibraryTakesARefusedReadForAnAnswer` sends twelve such requests through each of ten libraries.
 
 `mget` still returns `false` in place of its array, for any error at all. Only an array of errors could make it throw, and other clients would take that for a result.
+Closing the connection would make it throw too, but redis-py 4 looks the same, and would then send the writes of its pipeline again. Neither was built, so this is W100.
 
 ## A failed `EXEC` hung for a minute
 

@@ -4,6 +4,7 @@ package clients
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func scriptBuyer(name string, interpreter string, args ...string) buyerLibrary {
@@ -51,6 +53,34 @@ func TestPhpredisHearsWhyItsTransactionFailed(t *testing.T) {
 			s.must("exec", "ann", seat)
 		})
 	}
+}
+
+func TestTheCallsOfIoredisClusterFailWithTheReason(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
+	gateway, other := devtest.Gateway(t, cluster).Addr, devtest.Gateway(t, cluster).Addr
+	for _, version := range []string{"ioredis", "ioredis5"} {
+		library := scriptBuyer(version, "node", "testdata/buyer.mjs", version)
+		for address, remedy := range map[string]string{gateway: "new Redis(address)", gateway + "," + other: "new Redis(address)", cluster.Addrs()[0]: "tutti gateway"} {
+			if _, err := library.start(t, address, "cluster")(devtest.Context(t), "open", "-"); err == nil || !strings.Contains(err.Error(), remedy) {
+				t.Errorf("the first call of %s at %s gives %v", version, address, err)
+			}
+		}
+	}
+}
+
+func TestKnownW100PhpredisGivesFalseForAFailedMget(t *testing.T) {
+	t.Parallel()
+	shareOneSlot(t)
+	s := newStall(t, phpredis, "plain")
+	seat := s.open()
+	s.atLeader("SET", seat, "ann")
+	s.fail(kv.NoQuorum)
+	var failure error
+	if owners, err := s.step("mget", "-", seat); err == nil {
+		failure = fmt.Errorf("in an outage, a sold seat reads as %v, and nothing is thrown", owners)
+	}
+	knownbug.Expect(t, "W100", failure)
 }
 
 func TestAGatewayLogsWhyItRefusesAClusterClient(t *testing.T) {

@@ -114,7 +114,7 @@ func init() {
 	add("client", -2, serveClient, greetless)
 	add("acl", -2, serveACL, greetless)
 	add("select", 2, onOutput(selectDatabase), greetless)
-	add("readonly", 1, onOutput(agree), gatewaysOnly)
+	add("readonly", 1, (*conn).readOnly, gatewaysOnly)
 	add("readwrite", 1, onOutput(agree), gatewaysOnly)
 	add("asking", 1, onOutput(agree), gatewaysOnly)
 
@@ -124,7 +124,7 @@ func init() {
 	add("config", -2, onOutput(config), greetless)
 	add("role", 1, onOutput(replicationRole), greetless)
 	add("time", 1, tellTime, greetless)
-	add("cluster", -2, onGateway((*forwarder).describeCluster), gatewaysOnly)
+	add("cluster", -2, (*conn).cluster, gatewaysOnly)
 	add("scan", -2, onGateway((*forwarder).scan), gatewaysOnly)
 	add("dbsize", 1, onGateway((*forwarder).dbsize), gatewaysOnly)
 	add("flushall", -1, onGateway((*forwarder).flushAll), gatewaysOnly)
@@ -255,8 +255,10 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 		// A web page can make a browser send HTTP here, with commands in the body.
 		c.quitting = wire.Is(args[0], "post") || wire.Is(args[0], "host:")
 		return 0, command.ErrUnknown(args)
-	case c.local != nil && (h.flags&gatewaysOnly != 0 || !c.greeted && h.flags&greetless == 0):
+	case c.local != nil && (h.flags&gatewaysOnly != 0 || !c.greeted && h.flags&greetless == 0) && !(c.signs.ioredis && h.Name == "cluster"):
 		return 0, errNotGateway
+	case c.signs.ioredisCluster && h.flags&greetless == 0 && h.Name != "cluster":
+		return 0, errIoredisCluster
 	case h == watchHandler:
 		return 0, c.refuseWatch(args) // No other refusal may come first, since only this one stops the transaction.
 	case !h.Accepts(len(args)):

@@ -1,8 +1,12 @@
 package resp
 
 import (
+	"bytes"
+	"net"
 	"strings"
 
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -10,7 +14,9 @@ import (
 type signs struct {
 	// introduced is set by HELLO and CLIENT SETINFO.
 	introduced bool
-	// ioredisCluster is set if it has the name with which that client asks for the map.
+	// ioredis is set if CLIENT SETINFO has named that library.
+	ioredis bool
+	// ioredisCluster is set if it has a name that this client gives, or is ioredis's and has sent READONLY. Then it gets no keys.
 	ioredisCluster bool
 	// listedCommands is set by COMMAND, with which redis-cli opens at a terminal.
 	listedCommands bool
@@ -20,23 +26,43 @@ type signs struct {
 func (l *signs) silent() bool { return !l.introduced }
 
 func (l *signs) noteName(name string) {
-	l.ioredisCluster = strings.HasPrefix(name, "ioredis-cluster(")
+	l.ioredisCluster = l.ioredisCluster || strings.HasPrefix(name, "ioredis-cluster(")
 }
 
-// Two cluster clients give wrong answers even at a gateway, so it gives them no map that they can use. Neither passes on the reason.
+// noteInfo is told of CLIENT SETINFO. Wrappers add their own name in brackets.
+func (l *signs) noteInfo(attribute, value []byte) {
+	l.introduced = true
+	if wire.Is(attribute, "lib-name") {
+		l.ioredis = bytes.HasPrefix(value, []byte("ioredis"))
+	}
+}
+
+// readOnly serves READONLY.
+func (c *conn) readOnly(command.Args) *wire.Error {
+	c.signs.ioredisCluster = c.signs.ioredisCluster || c.signs.ioredis
+	return confirm(c.out, nil)
+}
+
+// Two cluster clients give wrong answers even at a gateway, so it gives them no map that they can use.
 
 var errIoredisCluster = wire.Errorf(wire.Err, "ioredis's Cluster can put writes out of order when it reconnects, so a gateway does not "+
-	"give it a map: use `new Redis(address)`")
+	"serve it: use `new Redis(address)`, without the option readOnly")
 
 const phpredisAdvice = "a client that does not name its library has asked for the map. If it is phpredis's RedisCluster, it cannot " +
 	"connect, since it takes a write that may have applied for one that failed: use its class Redis"
 
 // writeSlots serves CLUSTER SLOTS. Nothing tells phpredis from other silent clients, but only it demands that the host is a bulk string.
-func (c *conn) writeSlots(first, last int, host string, port int) *wire.Error {
+func (c *conn) writeSlots(host string, port int) *wire.Error {
+	const first, last = 0, slot.Count - 1
 	writeHost := func() { c.out.Text(host) }
 	if c.signs.ioredisCluster {
-		c.adviseOnce(errIoredisCluster.Text)
-		return errIoredisCluster
+		if c.adviseOnce(errIoredisCluster.Text); !c.signs.ioredis {
+			return errIoredisCluster // Its other connections could not be told from anybody's.
+		}
+		// Without a map it would try for ever, and its calls would hang. It sends READONLY to a replica before any of those.
+		c.out.Array(1)
+		writeArray(c.out, first, last, func() { writeArray(c.out, "", 0) }, func() { writeArray(c.out, host, port, gatewayID) })
+		return nil
 	} else if c.signs.silent() {
 		c.adviseOnce(phpredisAdvice)
 		writeHost = func() { c.out.Status(host) }
@@ -44,6 +70,21 @@ func (c *conn) writeSlots(first, last int, host string, port int) *wire.Error {
 	c.out.Array(1)
 	writeArray(c.out, first, last, func() { writeArray(c.out, writeHost, port, gatewayID) })
 	return nil
+}
+
+// cluster serves CLUSTER. A node gets here only for ioredis, and says just enough for its calls to be sent, and refused.
+func (c *conn) cluster(args command.Args) *wire.Error {
+	if !c.server.isNode() {
+		return c.forwarder.describeCluster(args)
+	}
+	switch at, isTCP := c.socket.LocalAddr().(*net.TCPAddr); {
+	case wire.Is(args[1], "slots") && c.signs.ioredisCluster && isTCP:
+		return c.writeSlots(at.IP.String(), at.Port)
+	case wire.Is(args[1], "info"):
+		c.out.Verbatim("")
+		return nil
+	}
+	return errNotGateway
 }
 
 func (c *conn) adviseOnce(advice string) {

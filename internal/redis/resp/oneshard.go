@@ -30,7 +30,7 @@ func (g *forwarder) describeCluster(args command.Args) *wire.Error {
 	case sub == "nodes":
 		out.Verbatim(fmt.Sprintf("%s %s:%d@0 myself,master - 0 0 1 connected %d-%d\n", gatewayID, host, port, first, last))
 	case sub == "slots":
-		return g.conn.writeSlots(first, last, host, port)
+		return g.conn.writeSlots(host, port)
 	case sub == "shards":
 		out.Array(1)
 		writeMap(out, "slots", func() { writeArray(out, first, last) }, "nodes", func() {

@@ -104,7 +104,7 @@ func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args comm
 	case sub == "info" && n == 0:
 		out.Verbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0\n", id, socket.RemoteAddr(), socket.LocalAddr(), s.name))
 	case sub == "setinfo" && n == 2:
-		s.signs.introduced = true
+		s.signs.noteInfo(args[2], args[3])
 		out.OK()
 	case sub == "no-evict" && n == 1, sub == "no-touch" && n == 1, sub == "capa" && n > 0:
 		out.OK()

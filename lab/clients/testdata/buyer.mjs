@@ -1,6 +1,5 @@
 // Takes the steps of a purchase through a JavaScript library. buyers_test.go describes them.
 
-import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -46,7 +45,7 @@ async function openIoredis({ name, careful, timeout }) {
   const { Cluster, Redis } = await import(library);
   const tutti = kind === "cluster" ? new Cluster(urls, { redisOptions }) : new Redis(urls[0], redisOptions);
   tutti.on("error", ignore);
-  if (tutti instanceof Cluster) await once(tutti, "ready").catch((error) => (tutti.disconnect(), Promise.reject(error.lastNodeError ?? error)));
+  if (tutti instanceof Cluster) await tutti.get("first");
   return {
     watch: (key) => tutti.watch(key),
     get: (key) => tutti.get(key),

@@ -26,6 +26,7 @@ while (($line = fgets(STDIN)) !== false) {
             'rawCommand' => $tutti->rawCommand('CAS.SET', $key, 0, $fan),
             'exec' => $tutti->multi()->set($key, $fan)->expire($key, 600)->get($key)->exec(),
             'browse' => $tutti->get($key) ?: null,
+            'mget' => $tutti->mget([$key]),
             'fill' => array_reduce(range(0, 99), fn ($pipeline, $i) => $pipeline->set($key, sprintf('%01000d', $i)), $tutti->pipeline())->exec(),
             'series' => implode(array_map(fn ($i) => (int) is_int($tutti->append($key, "$i,")), range(0, 39))),
             'send' => $tutti->rawCommand(...explode(',', $key)),

@@ -15,6 +15,6 @@ An apply leaves the remnant in its own write. When all are applied, the coordina
 
 A coordinator that had been frozen could still apply or release a part between the operator's listing and the verdict. So a part now ignores its coordinator if data has been given up since the ticket, and asks the home.
 
-**What stays with the operator.** If every part in a sound slot is marked, both verdicts are whole, and only the shop's records say whether the caller was answered. Parts that an earlier release prepared list no slots, and what it applied has no remnant.
+**What stays with the operator.** If every part in a sound slot is marked, both verdicts are whole, and only the shop's records say whether the caller was answered. Parts that an earlier release prepared list no slots, and what it applied has no remnant. Nothing can supply what those lack, since the words of a request are not stored. So `tutti resolve` says that it cannot check such a request, and the planned stop begins with the verdicts that are due.
 
 **Tests.** `sim.TestNoVerdictTearsARequest` stops a coordinator after each step, and tries each verdict first. `sim.TestDisasters` used to look at the other seats before its verdict, and now guesses whenever the caller was told nothing.

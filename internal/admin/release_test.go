@@ -55,3 +55,23 @@ func TestTheStatusIsNeverThatOfOlderNodesThatStillServe(t *testing.T) {
 		t.Errorf("the status is %+v: %v", s, err)
 	}
 }
+
+func TestTheStatusNamesTheReleaseOfAForgottenNode(t *testing.T) {
+	type says = map[string]any
+	for _, isOld := range []bool{false, true} {
+		forgotten := &says{"member": true, "cluster": "1", "id": "2"}
+		if !isOld {
+			(*forgotten)["cluster_versions"] = compat.Release
+		}
+		upgraded := &says{"member": true, "cluster_versions": compat.Release, "cluster": "1", "id": "1",
+			"nodes":       []says{{"name": "n2", "id": "2", "addr": fakeNode(t, &forgotten)}},
+			"unavailable": []says{{"waiting_for": []string{"n2"}, "remedy": "Check the network."}}}
+		s, err := clientOf(t, fakeNode(t, &upgraded)).Status(t.Context(), false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if o := s.Unavailable[0]; s.Nodes[0].OldRelease != isOld || strings.Contains(o.Why, "older release") != isOld || strings.Contains(o.Remedy, "network") == isOld {
+			t.Errorf("the node is %+v, and the outage %+v", s.Nodes[0], o)
+		}
+	}
+}

@@ -37,6 +37,8 @@ type UnresolvedRequest struct {
 	CommitSurvives bool                 `json:"commit_survives"`
 	// Needs is "apply" or "release" if the other verdict would tear the request. It is empty while any ensemble is unheard.
 	Needs string `json:"needs,omitzero"`
+	// Unchecked is set if an older release has left too little to tell that.
+	Unchecked bool `json:"unchecked,omitzero"`
 }
 
 type resolveRequest struct {
@@ -104,7 +106,7 @@ func (q *inquest) unresolved() *Unresolved {
 	u := &Unresolved{Requests: []UnresolvedRequest{}, Unheard: q.ensembles - len(q.leaders)}
 	for _, d := range q.doubts {
 		if len(d.Parts) > 0 {
-			r := UnresolvedRequest{ID: hex.EncodeToString(d.ID[:]), Changes: d.Changes, CommitSurvives: d.CommitSurvives}
+			r := UnresolvedRequest{ID: hex.EncodeToString(d.ID[:]), Changes: d.Changes, CommitSurvives: d.CommitSurvives, Unchecked: d.Unlisted && !d.HasRemnant}
 			for needed, other := range map[string]bool{"apply": false, "release": true} {
 				if _, err := d.Verdict(other); err != nil && u.Unheard == 0 {
 					r.Needs = needed

@@ -62,7 +62,33 @@ func (c *Client) Status(ctx context.Context, details bool) (*Status, error) {
 	}
 	status = c.bestSide(ctx, status, details)
 	c.noteOtherDirectories(ctx, status)
+	c.noteOldReleases(ctx, status)
 	return status, nil
+}
+
+// noteOldReleases corrects the advice to check the network, if a node that is missed runs a release to which the others do not speak.
+func (c *Client) noteOldReleases(ctx context.Context, s *Status) {
+	cutOff, old := map[address.Address]*NodeStatus{}, map[string]bool{}
+	for _, n := range s.Nodes {
+		if n.CutOff {
+			cutOff[n.Addr] = n
+		}
+	}
+	askAll(ctx, c.caller, slices.Collect(maps.Keys(cutOff)), healthPath, func(at address.Address, h health) {
+		n := cutOff[at]
+		n.OldRelease = h.Knows.Newest < compat.Release.Oldest
+		old[n.Name] = n.OldRelease
+	})
+	for _, o := range s.Unavailable {
+		if who := slices.DeleteFunc(slices.Clone(o.WaitingFor), func(name string) bool { return !old[name] }); len(who) > 0 {
+			remedy := "Restart " + strings.Join(who, ", ") + " on this release, with the same data directory."
+			if len(who) == len(o.WaitingFor) {
+				o.Why, o.Remedy = "waiting for "+strings.Join(who, ", ")+": running an older release, to which the other peers do not speak", remedy
+			} else {
+				o.Remedy = remedy + " " + o.Remedy
+			}
+		}
+	}
 }
 
 // noteOtherDirectories corrects the advice to start a node, if one that is not that member answers at its address.

@@ -89,8 +89,10 @@ type NodeStatus struct {
 	// Up means that the node answered this request.
 	Up bool `json:"up"`
 	// CutOff means that it did not, and yet is running: other nodes hear it, or the operator does.
-	CutOff  bool   `json:"cut_off,omitzero"`
-	Version string `json:"version,omitempty"`
+	CutOff bool `json:"cut_off,omitzero"`
+	// OldRelease is set if it is CutOff, and has told the operator that it runs a release to which the others do not speak.
+	OldRelease bool   `json:"old_release,omitzero"`
+	Version    string `json:"version,omitempty"`
 	// ClusterVersions is first-hand if it is up, and otherwise as it last told the root.
 	ClusterVersions compat.Standing `json:"cluster_versions"`
 	// Peers and Leads leave out the root. Behind counts the peers that are not caught up.

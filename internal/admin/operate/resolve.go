@@ -32,6 +32,9 @@ func (o Resolver) List(ctx context.Context) error {
 			evidence = "a copy of its commit survives, so it very probably took effect"
 		}
 		o.say("Request %s: %s.", r.ID, evidence)
+		if r.Unchecked {
+			o.say("  A release before 0.5 began it, so its verdict CANNOT BE CHECKED, and the wrong one applies it in part. First read its other keys, which your own record names.")
+		}
 		for _, c := range r.Changes {
 			line := fmt.Sprintf("  %s: %s -> %s", c.Key, cmp.Or(c.Old, "(nil)"), cmp.Or(c.New, "(nil)"))
 			if c.Timer != "" {
@@ -41,7 +44,7 @@ func (o Resolver) List(ctx context.Context) error {
 		}
 	}
 	if len(u.Requests) > 0 {
-		o.say(`These keys serve nobody until you decide. No verdict that is accepted applies a request in part, outside the slots that were given up.
+		o.say(`These keys serve nobody until you decide. No verdict that has been checked applies a request in part, outside the slots that were given up.
 If its caller was told that it succeeded, or a part has been applied: tutti resolve ID apply
 Otherwise: tutti resolve ID release`)
 	}

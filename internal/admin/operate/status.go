@@ -176,8 +176,10 @@ func (o Operator) printNodes(s *admin.Status, all bool) {
 	var rows []string
 	for _, n := range s.Nodes {
 		notes := n.Warnings
-		if n.CutOff {
-			notes = append([]string{"NOT ANSWERING, but running: check the network, and its release with `tutti upgrade status`"}, notes...)
+		if n.OldRelease {
+			notes = append([]string{"RUNS AN OLDER RELEASE: restart it on this one"}, notes...)
+		} else if n.CutOff {
+			notes = append([]string{"NOT ANSWERING, but running: check the network"}, notes...)
 		} else if !n.Up {
 			notes = append([]string{"NOT ANSWERING"}, notes...)
 		} else if n.State == meta.Lost.String() {

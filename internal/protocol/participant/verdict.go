@@ -24,6 +24,8 @@ type Orphan struct {
 	HasRemnant bool
 	// SoundSlots has those of its parts, marked or not, whose data has not been given up since it began.
 	SoundSlots []int
+	// Unlisted means that a release before 0.5 began it. Its parts list no slots and may have left no remnant, so a Verdict can tear it.
+	Unlisted bool
 }
 
 var (
@@ -75,7 +77,7 @@ func DoubtOf(e table.Entry, keys *table.Table, generationOf func(slot int) uint3
 		return d
 	}
 	part := basket.ReadPartNote(note)
-	d.Parts = []basket.CommittedPart{{PartID: part.PartID}}
+	d.Parts, d.Unlisted = []basket.CommittedPart{{PartID: part.PartID}}, len(part.Slots) == 0
 	for _, slot := range part.Slots {
 		if generationOf(int(slot)) <= max(d.Generation, d.LastLoss) {
 			d.SoundSlots = append(d.SoundSlots, int(slot))
@@ -137,6 +139,7 @@ func Gather(doubts []Orphan) (joined []Orphan) {
 			}
 		}
 		whole.Changes, whole.CommitSurvives = append(whole.Changes, d.Changes...), whole.CommitSurvives || d.CommitSurvives
+		whole.Unlisted = whole.Unlisted || d.Unlisted
 		if whole.HasRemnant = whole.HasRemnant || d.HasRemnant; whole.SoundSlots == nil {
 			whole.SoundSlots = d.SoundSlots
 		}

@@ -36,7 +36,9 @@ func TestConfirmsLeaveRoomForCancelsOnAFullCluster(t *testing.T) {
 	p := calm(4, 1)
 	p.memoryLimit = 2 << 20
 	onStageWith(t, p, 3, func(s *story, cast []*node) {
-		cancels := func(request string) bool { return s.exchange("CAS.CANCEL {b}"+request+" KEEP 3600000").outcome == kv.Done }
+		cancels := func(request string) bool {
+			return s.exchange("CAS.CANCEL {b}"+request+" KEEP 3600000").outcome == kv.Done
+		}
 		s.require(cancels("early"), "an empty cluster takes no cancel")
 		holds := 0
 		for ; s.exchange(fmt.Sprintf("SET {b}s%d held PX 3600000", holds)).outcome != kv.Full; holds++ {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
-	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // Request names a write, so that sending it again does no harm. Its reply is saved under Key, which must be fresh, for
@@ -105,11 +104,10 @@ func (c *Client) Cancel(ctx context.Context, r Request) (any, error) {
 		return nil, failure(ErrUnknown, fmt.Errorf("a request is kept for at most %v, and not for %v", basket.MaxKeep, r.Keep))
 	}
 	reply, err := c.Do(ctx, r.start("CAS.CANCEL")...)
-	answer, fromNode := errors.AsType[ServerError](err)
 	switch {
 	case err == nil && reply == nil:
 		return nil, failure(ErrNotApplied, ErrRequestCancelled)
-	case errors.Is(err, ErrNotApplied) && (!fromNode || answer.verdict() != wire.Answered):
+	case errors.Is(err, ErrNotApplied) && !isOwnError(err):
 		return nil, fmt.Errorf("%w: the request could not be cancelled: %v", ErrUnknown, err)
 	}
 	return reply, err

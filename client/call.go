@@ -11,7 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/admission"
-	"github.com/brightgate/tutti/internal/redis/wire"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 )
 
 // Version numbers the writes of a key. It only grows, so it serves as a fencing token. Zero
@@ -35,10 +35,8 @@ type Call struct {
 	Timeout time.Duration
 
 	Reply any // of Do
-	// Replies has one for each command of a Relay, as it was encoded. They last until Done returns.
-	Replies [][]byte
-	// Cost is the time that nodes have said they spent on a costly Relay. It is valid whatever Err is.
-	Cost time.Duration
+	// Replies has one for each command of a Relay. They last until Done returns.
+	Replies []mux.Reply
 	// Err is nil or wraps an Outcome. The other results are valid only if it is nil.
 	Err     error
 	Items   []Item  // of Get
@@ -70,7 +68,7 @@ type Call struct {
 type attempt struct {
 	deadline instant
 	queued   instant // on a connection, most recently
-	sent     instant // a write, most recently
+	sent     instant // most recently
 	startBy  instant // that write cannot start after this; never beyond deadline
 	hops     uint8   // redirections since the last pause
 	pauses   uint8
@@ -175,7 +173,7 @@ func (c *Call) doAt(at *node, args []string) {
 		c.invalid = fmt.Errorf("%s is served only by a gateway: send it there, or list the keys with Client.Scan", name)
 		return
 	case "MULTI", "EXEC", "DISCARD", "WATCH", "UNWATCH", "AUTH", "HELLO", "CLIENT", "RESET", "QUIT",
-		"TUTTI.AGAIN", "TUTTI.BY", "TUTTI.GROUP", "TUTTI.HELLO", "TUTTI.RELAY", "TUTTI.REPLAY", "TUTTI.TUNNEL", "TUTTI.TUNNELLED":
+		"TUTTI.FRAMES", "TUTTI.GROUP", "TUTTI.HELLO", "TUTTI.REPLAY", "TUTTI.TUNNEL", "TUTTI.TUNNELLED":
 		c.describe(kindOther, false, name)
 		c.invalid = fmt.Errorf("%s needs a connection of its own: use CompareAndSet, or a Redis client", name)
 		return
@@ -238,15 +236,14 @@ func (c *Call) addNumber(n int64) {
 
 func (c *Call) begin(deadline instant) {
 	c.Err, c.Version, c.Reply = nil, 0, nil
-	c.Cost = 0
 	c.attempt = attempt{deadline: deadline}
 	if c.kind == kindOther && c.named != nil {
 		*c.named = named{doubt: admission.RetryState{Keep: c.named.doubt.Keep}}
 	}
 	if c.kind == 0 || c.slot < 0 {
 		c.invalid = errNoKeys
-	} else if most := wire.WrappedLimits; c.kind != kindRelay && (len(c.request) > most.Bytes || c.argc > most.Args) {
-		c.invalid = fmt.Errorf("the request has %d bytes in %d arguments, and may have %d in %d", len(c.request), c.argc, most.Bytes, most.Args)
+	} else if most := mux.MaxRequest - longestCount; len(c.request) > most || c.argc > mux.MaxArgs {
+		c.invalid = fmt.Errorf("the request has %d bytes in %d arguments, and may have %d in %d", len(c.request), c.argc, most, mux.MaxArgs)
 	}
 }
 
@@ -278,12 +275,10 @@ func (c *Call) decode(reply []byte) error {
 		}
 	case kindDelete:
 		refused = r.number(':') == 0
-	case kindRelay:
-		r.bad = len(c.Replies) != c.relay.Commands
 	case kindStep:
 		c.values = slices.Clone(r.bulk())
 	default:
-		c.Reply = r.value()
+		c.Reply = r.checkedValue()
 	}
 	switch {
 	case r.bad && c.write:

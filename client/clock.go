@@ -6,24 +6,22 @@ const (
 	// driftDivisor lets a node's clock run a tenth slower than the client's, as leases do. Quartz
 	// is far better than that, but a time daemon that is correcting a clock may slew it by 8%.
 	driftDivisor = 10
-	// clockRefresh is how often a reading travels along with writes. It is asked for behind a write, so that both replies share
-	// a packet. After clockStale it is asked for first, so that a slow commit cannot hold it up.
-	clockRefresh, clockStale = 100 * time.Millisecond, 200 * time.Millisecond
+	// clockRefresh is how often a question for the clock travels along with writes.
+	clockRefresh = 100 * time.Millisecond
 )
 
 // nodeClock is a lower bound on a node's monotonic clock. A reading was taken before it arrived, so the network can only weaken the bound.
 type nodeClock struct {
-	// id names the clock. Each run of each node has its own, and refuses deadlines on any other.
-	id      string
 	reading int64
 	arrived instant
 }
 
 // clockReadings is what one socket knows of its node's clock.
 type clockReadings struct {
-	clock   nodeClock
-	probed  instant // when the node last told the time
-	probing bool
+	clock  nodeClock
+	probed instant // when the node last told the time
+	// probing is set while the question is under way, and pingDue if it is to be asked in any case.
+	probing, pingDue bool
 }
 
 // atLeast returns what the node's clock is certain to have reached at t, which must not precede
@@ -34,9 +32,8 @@ func (k nodeClock) atLeast(t instant) int64 {
 }
 
 // observe keeps the better of two bounds: a reading that was held up on its way is the worse.
-// The clock can change within a connection only if a proxy has moved to another node.
 func (k *nodeClock) observe(latest nodeClock) {
-	if latest.id != k.id || latest.reading > k.atLeast(latest.arrived) {
+	if latest.reading > k.atLeast(latest.arrived) {
 		*k = latest
 	}
 }

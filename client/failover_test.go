@@ -64,7 +64,7 @@ func TestFrozenLeader(t *testing.T) {
 	})
 }
 
-// Replies come in order, so a write can wait behind others at a node that has handed its ensemble over.
+// A write can wait behind others in the socket of a node that has handed its ensemble over.
 func TestAWriteWaitsForAFormerLeaderThatStillTalks(t *testing.T) {
 	for _, story := range []struct {
 		name                  string
@@ -360,7 +360,7 @@ func TestAWriteThatIsRefusedAtOnceAsLateGetsMoreTime(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
 		c, n := f.dial(Options{}), f.nodes[0]
 		n.on("TUTTI.CLOCK", func() string {
-			return fmt.Sprint("*2\r\n", bulk(n.addr), "\r\n:", n.clock()-int64(300*ms))
+			return fmt.Sprint(":", n.clock()-int64(300*ms))
 		})
 		if err := hold(t.Context(), c, "seat"); err != nil {
 			t.Error(err)
@@ -387,8 +387,8 @@ func TestWaitsForANodeThatReadsNothingTakeBoundedMemory(t *testing.T) {
 	})
 }
 
-func TestTheClockIsReadBehindAWriteUnlessTheLastReadingIsStale(t *testing.T) {
-	for pause, want := range map[time.Duration]string{clockRefresh: "CAS.SET TUTTI.CLOCK ", clockStale: "TUTTI.CLOCK CAS.SET "} {
+func TestTheClockIsReadAlongWithWrites(t *testing.T) {
+	for pause, want := range map[time.Duration]string{clockRefresh: "TUTTI.CLOCK CAS.SET ", time.Minute: "TUTTI.CLOCK CAS.SET "} {
 		inCluster(t, func(t *testing.T, f *fakeCluster) {
 			c, got := f.dial(Options{}), make(chan string, 64)
 			expect(t, hold(t.Context(), c, "a"))

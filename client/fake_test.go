@@ -8,11 +8,13 @@ import (
 	"io"
 	"net"
 	"slices"
-	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/mux"
 )
 
 // fakeCluster is scripted nodes with one ensemble, on in-memory connections. Tests run it in a
@@ -49,6 +51,9 @@ type fakeNode struct {
 	sockets       []net.Conn
 	seen          map[string]int // commands, by name
 	startBy       int64          // of the latest write
+	frames        []mux.Request  // the last few, without their bodies' memory
+	// overtakes has it answer frames in any order. Otherwise a script that sleeps stands for a node that is busy.
+	overtakes bool
 	// script may answer in the node's place. It runs without the lock, and may sleep.
 	script func(args []string) (reply string)
 }
@@ -132,7 +137,7 @@ func (f *fakeCluster) open(addr string, direct bool) (net.Conn, error) {
 }
 
 // tunnel passes a connection's requests on to another node, until either end closes.
-func (n *fakeNode) tunnel(to string, near io.Writer, requests <-chan []string) {
+func (n *fakeNode) tunnel(to string, near io.Writer, requests <-chan fakeRequest) {
 	far, err := n.cluster.open(to, false)
 	if err != nil {
 		io.WriteString(near, "-TRYAGAIN cannot reach it either\r\n")
@@ -144,9 +149,9 @@ func (n *fakeNode) tunnel(to string, near io.Writer, requests <-chan []string) {
 	io.WriteString(near, "+OK\r\n")
 	go func() {
 		defer far.Close()
-		for args := range requests {
+		for request := range requests {
 			n.waitForThaw()
-			far.Write(appendCommand(nil, args...))
+			far.Write(request.raw)
 		}
 	}()
 	io.Copy(near, far)
@@ -203,24 +208,10 @@ func (n *fakeNode) serve(raw net.Conn, direct bool) {
 	if n.cluster.tls != nil && direct {
 		socket = tls.Server(raw, n.cluster.tls)
 	}
-	requests := make(chan []string, 4096)
-	go func() {
-		defer close(requests)
-		for r := (replyReader{from: socket}); ; {
-			got, err := r.read()
-			for _, request := range got {
-				var args []string
-				for _, arg := range (&parser{rest: request}).value().([]any) {
-					args = append(args, arg.(string))
-				}
-				requests <- args
-			}
-			if err != nil {
-				return
-			}
-		}
-	}()
-	for args := range requests {
+	requests := make(chan fakeRequest, 4096)
+	go readRequests(socket, requests)
+	for request := range requests {
+		args := request.args
 		var lag time.Duration
 		for cut := direct; cut; {
 			var down bool
@@ -240,31 +231,94 @@ func (n *fakeNode) serve(raw net.Conn, direct bool) {
 			n.tunnel(args[1], socket, requests)
 			return
 		}
-		reply := n.handle(args)
-		n.cluster.with(func() { lag += n.distance })
-		time.Sleep(lag)
-		if reply == hangUp {
+		answer := func() (goesOn bool) {
+			reply := n.handle(request)
+			n.cluster.with(func() { lag += n.distance })
+			if time.Sleep(lag); reply == hangUp {
+				return false
+			} else if body := []byte(reply + "\r\n"); request.frame == nil || !strings.Contains("+-:$*", reply[:1]) {
+				socket.Write(body)
+			} else {
+				socket.Write(mux.AppendReply(nil, mux.Reply{ID: request.frame.ID, Status: statusOf(args[0], reply), Body: body}))
+			}
+			return true
+		}
+		var overtakes bool
+		if n.cluster.with(func() { overtakes = n.overtakes }); overtakes && request.frame != nil {
+			go answer()
+		} else if !answer() {
 			return
 		}
-		socket.Write([]byte(reply + "\r\n"))
 	}
 }
 
-func (n *fakeNode) handle(args []string) string {
-	f := n.cluster
-	var startBy int64
-	if args[0] == "TUTTI.BY" {
-		if args[1] != n.addr {
-			return "-ERR the deadline is on another node's clock"
+// fakeRequest has no frame before TUTTI.FRAMES.
+type fakeRequest struct {
+	args  []string
+	frame *mux.Request
+	raw   []byte
+}
+
+func readRequests(from io.Reader, requests chan<- fakeRequest) {
+	defer close(requests)
+	framed := false
+	for r, err := (replyReader{from: from}), error(nil); ; {
+		var request fakeRequest
+		rest, size := r.buf[r.used:], 0
+		command := parser{rest: rest}
+		if framed {
+			request.frame = new(mux.Request)
+			size, _ = mux.ReadRequest(rest, request.frame)
+			command.rest = request.frame.Body
 		}
-		startBy, _ = strconv.ParseInt(args[2], 10, 64)
-		args = args[3:]
+		args, whole := command.checkedValue().([]any)
+		if !whole {
+			if err != nil {
+				return
+			}
+			err = r.fill()
+			continue
+		} else if !framed {
+			size = len(rest) - len(command.rest)
+		}
+		for _, arg := range args {
+			request.args = append(request.args, arg.(string))
+		}
+		request.raw, r.used, framed = slices.Clone(rest[:size]), r.used+size, framed || args[0] == "TUTTI.FRAMES"
+		requests <- request
 	}
-	if args[0] == "TUTTI.AGAIN" {
-		args = args[2:]
+}
+
+// statusOf returns what a real node would send with a reply.
+func statusOf(command, reply string) mux.Status {
+	for start, status := range map[string]mux.Status{
+		"-MOVED": mux.Moved, "-CLUSTERDOWN": mux.Down, "-TIMEOUT": mux.Unknown, "-GOODBYE": mux.Goodbye, "-TOOBIG": mux.TooBig,
+		"-OOM": mux.Barred, "-NOAUTH": mux.Barred, "-NOPERM": mux.Barred, "-CROSSSLOT": mux.Barred, "-NOSCRIPT": mux.Barred,
+		"-TRYAGAIN undecided": mux.Contended, "-TRYAGAIN the request could not start": mux.Late, "-TRYAGAIN costly": mux.MustWait,
+	} {
+		if strings.HasPrefix(reply, start) {
+			return status
+		}
+	}
+	switch {
+	case strings.HasPrefix(reply, "-TRYAGAIN"), strings.HasPrefix(reply, "-LOADING"):
+		return mux.Unavailable
+	case command == "CAS.SET" && reply[0] == ':':
+		return mux.Changed
+	}
+	return mux.Answered
+}
+
+func (n *fakeNode) handle(request fakeRequest) string {
+	f, args := n.cluster, request.args
+	var startBy int64
+	if request.frame != nil {
+		startBy = int64(request.frame.StartBy)
 	}
 	f.mu.Lock()
-	n.seen[args[0]]++
+	if n.seen[args[0]]++; request.frame != nil && args[0] != "TUTTI.CLOCK" {
+		n.frames = append(n.frames[max(len(n.frames)-9, 0):], *request.frame)
+	}
 	n.startBy = max(n.startBy, startBy)
 	thaw, script := n.thaw, n.script
 	f.mu.Unlock()
@@ -295,7 +349,9 @@ func (n *fakeNode) run(args []string, startBy int64) string {
 	}
 	switch {
 	case args[0] == "TUTTI.CLOCK":
-		return fmt.Sprint("*2\r\n", bulk(n.addr), "\r\n:", n.clock())
+		return fmt.Sprint(":", n.clock())
+	case args[0] == "TUTTI.FRAMES":
+		return "+OK"
 	case args[0] == "TUTTI.HELLO" && len(args) > 4 && args[4] != n.who:
 		return "-CLUSTERDOWN wrong cluster: this node does not belong to " + args[4]
 	case args[0] == "TUTTI.HELLO":

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/direct"
-	"github.com/brightgate/tutti/internal/redis/wire"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 )
 
 // link is an open socket to a node.
@@ -28,13 +28,13 @@ type link struct {
 	crowd int64
 }
 
-// connect returns a link to a node of the client's cluster.
-func (c *Client) connect(ctx context.Context, n *node, p *path) (*link, error) {
+// connect returns a link to a node of the client's cluster. Any further commands go with the login, and must succeed.
+func (c *Client) connect(ctx context.Context, n *node, p *path, then ...[]string) (*link, error) {
 	if err := p.logins.await(ctx, c); err != nil {
 		return nil, err
 	}
 	began := c.now()
-	l, err := c.login(ctx, n, p)
+	l, err := c.login(ctx, n, p, then...)
 	if err == nil {
 		p.heard.Store(int64(c.now()))
 		c.noteCrowd(p, l.crowd)
@@ -51,7 +51,7 @@ func (c *Client) connect(ctx context.Context, n *node, p *path) (*link, error) {
 
 // login dials a node, or has the path's middle node open a tunnel to it, and then logs in and reads its clock. A frozen
 // node still accepts connections, so waiting for the clock also keeps writes away from one.
-func (c *Client) login(ctx context.Context, n *node, p *path) (*link, error) {
+func (c *Client) login(ctx context.Context, n *node, p *path, then ...[]string) (*link, error) {
 	o, via := &c.options, p.via
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
@@ -77,7 +77,7 @@ func (c *Client) login(ctx context.Context, n *node, p *path) (*link, error) {
 	}
 	l.replies = &replyReader{from: l.socket}
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
-	err = l.greet(o, c.home, n, via)
+	err = l.greet(o, c.home, n, via, then)
 	if !stop() {
 		err = errSilent
 	}
@@ -91,7 +91,7 @@ func (c *Client) login(ctx context.Context, n *node, p *path) (*link, error) {
 // errOldNode is worded as a later node's refusal would be, so that it is dealt with alike.
 const errOldNode = ServerError("CLUSTERDOWN wrong release: the node is from before 0.5.0, so upgrade the cluster first; or it is not a Tutti node")
 
-func (l *link) greet(o *Options, h *home, n, via *node) error {
+func (l *link) greet(o *Options, h *home, n, via *node, then [][]string) error {
 	if via != nil {
 		if _, err := l.enter(o, h, via, []string{"TUTTI.TUNNEL", n.addr}); err != nil {
 			// Only the text is kept, or the calls that wait for this path would take it for their own node's verdict.
@@ -103,7 +103,7 @@ func (l *link) greet(o *Options, h *home, n, via *node) error {
 		questions = append(questions, []string{"TUTTI.REPLAY"})
 	}
 	asked := time.Now()
-	replies, err := l.enter(o, h, n, questions...)
+	replies, err := l.enter(o, h, n, append(questions, then...)...)
 	l.roundTrip = time.Since(asked)
 	if err != nil {
 		return err
@@ -116,7 +116,7 @@ func (l *link) greet(o *Options, h *home, n, via *node) error {
 // enter names the protocol and the cluster, logs in, and returns the replies to some commands that go in the same packet.
 // The name goes first, so that no other cluster judges the password.
 func (l *link) enter(o *Options, h *home, n *node, commands ...[]string) ([][]byte, error) {
-	hello := []string{"TUTTI.HELLO", strconv.Itoa(wire.OldestProtocol), strconv.Itoa(wire.NewestProtocol), n.addr}
+	hello := []string{"TUTTI.HELLO", strconv.Itoa(mux.OldestProtocol), strconv.Itoa(mux.NewestProtocol), n.addr}
 	if name := h.name.Load(); name != nil {
 		hello = append(hello, *name)
 	}
@@ -129,7 +129,7 @@ func (l *link) enter(o *Options, h *home, n *node, commands ...[]string) ([][]by
 	p := parser{rest: replies[0]}
 	p.array(2)
 	protocol, name := p.number(':'), string(p.bulk())
-	if p.bad || protocol < wire.OldestProtocol || protocol > wire.NewestProtocol {
+	if p.bad || protocol < mux.OldestProtocol || protocol > mux.NewestProtocol {
 		return nil, errMalformed
 	}
 	return replies[len(replies)-len(commands):], h.pin(name)

@@ -90,10 +90,10 @@ func (c *Client) noteCrowd(p *path, waiting int64) {
 // dials no tunnel, and seldom asks about leaders.
 func (c *Client) crowded(now instant) bool { return now < instant(c.crowdedUntil.Load()) }
 
-// mayStandIn reports whether the connection may take the calls of another lane, and give that its own. Those for costly
-// calls and surveys may not, nor any where the user has asked for calls to be kept apart.
+// mayStandIn reports whether the connection may take the calls of another lane, and give that its own. That for costly
+// calls may not, nor any where the user has asked for calls to be kept apart.
 func (cn *conn) mayStandIn() bool {
-	return cn.lane != laneSurvey && cn.path.lanes[cn.lane].only.Load() == cn
+	return cn.lane != laneCostly && cn.path.lanes[cn.lane].only.Load() == cn
 }
 
 // noteAnswer records that the node has just spoken on this connection.

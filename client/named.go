@@ -1,14 +1,12 @@
 package client
 
 import (
-	"context"
 	"errors"
 	"strings"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/basket"
-	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // named is what a call has if it names itself, or if its keys are in several slots.
@@ -66,7 +64,7 @@ func (n *named) resend(call *Call, err error) (bool, error) {
 		}
 	}
 	last := admission.Barred
-	if reply, ok := errors.AsType[ServerError](err); ok && reply.verdict() == wire.Answered && !errors.Is(err, context.DeadlineExceeded) {
+	if isOwnError(err) {
 		last = admission.Answered
 	}
 	switch {

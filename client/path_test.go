@@ -366,7 +366,7 @@ func TestScriptsGoRoundANodeThatTakesNoNewConnections(t *testing.T) {
 					if args[0] == "TUTTI.HELLO" && onlySlow {
 						time.Sleep(time.Second)
 					}
-					return map[string]string{"TUTTI.RELAY": "*2\r\n:0\r\n:1"}[args[0]]
+					return map[string]string{"ECHO": ":1"}[args[0]]
 				}
 			})
 			var others sync.WaitGroup
@@ -375,7 +375,7 @@ func TestScriptsGoRoundANodeThatTakesNoNewConnections(t *testing.T) {
 			began := time.Now()
 			done := make(chan error)
 			call := &Call{Done: func(call *Call) { done <- call.Err }}
-			call.Relay(Relay{Commands: 1, Costly: true})
+			call.Relay(Relay{Commands: echoes(":1"), Costly: true})
 			c.Start(call)
 			expect(t, <-done)
 			if took := time.Since(began); !onlySlow && took > 350*ms {

@@ -34,29 +34,15 @@ func prefetchRequest(calls []*Call, i int) {
 	}
 	for _, call := range upcoming(calls, i, shortTurns/2) {
 		if call.kind == kindRelay {
-			prefetch.Slice(call.relay.Encoded[:min(len(call.relay.Encoded), usualBytes)])
+			first := call.relay.Commands[0].Encoded
+			prefetch.Slice(first[:min(len(first), usualBytes)])
 		}
-	}
-}
-
-// prefetchAnswered is for a loop that matches calls with their replies.
-func prefetchAnswered(calls []*Call, i int) {
-	for _, call := range upcoming(calls, i, shortTurns) {
-		if call != nil {
-			prefetch.Range(&call.Err, &call.queued)
-		}
-	}
-	if call := calls[i]; call != nil && call.kind == kindRelay {
-		prefetch.Value(&call.relay) // for prefetchResults
 	}
 }
 
 // prefetchResults is for a loop that finishes calls.
 func prefetchResults(calls []*Call, i int) {
 	for _, call := range upcoming(calls, i, longTurns) {
-		if call == nil || call == clockProbe {
-			continue
-		}
 		prefetch.Closure(call.Done)
 		if call.kind == kindGet {
 			prefetch.Slice(call.Items)

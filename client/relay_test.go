@@ -1,8 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -11,7 +11,11 @@ import (
 func relay(c *Client, r Relay) (replies string, err error) {
 	done := make(chan struct{})
 	call := &Call{Done: func(call *Call) {
-		replies, err = string(bytes.Join(call.Replies, []byte("|"))), call.Err
+		var bodies []string
+		for _, reply := range call.Replies {
+			bodies = append(bodies, string(reply.Body))
+		}
+		replies, err = strings.Join(bodies, "|"), call.Err
 		close(done)
 	}}
 	call.Relay(r)
@@ -24,7 +28,7 @@ func relay(c *Client, r Relay) (replies string, err error) {
 func (n *fakeNode) echoes() {
 	n.cluster.with(func() {
 		n.script = func(args []string) string {
-			if args[0] != "TUTTI.RELAY" {
+			if args[0] != "ECHO" {
 				return ""
 			}
 			return args[len(args)-1]
@@ -32,12 +36,14 @@ func (n *fakeNode) echoes() {
 	})
 }
 
-func bundleOf(replies ...string) (r Relay) {
+func echoes(replies ...string) (commands []Relayed) {
 	for _, reply := range replies {
-		r.Bundle = append(r.Bundle, Bundled{Encoded: appendBulk(appendBulk(nil, "1"), reply), Args: 2})
+		commands = append(commands, Relayed{Encoded: appendCommand(nil, "ECHO", reply)})
 	}
-	return r
+	return commands
 }
+
+func bundleOf(replies ...string) Relay { return Relay{Commands: echoes(replies...), Bundle: true} }
 
 // A fake node sends each reply in a packet of its own.
 func TestABundleGetsAllItsRepliesAndIsNeverSentAgain(t *testing.T) {
@@ -50,7 +56,7 @@ func TestABundleGetsAllItsRepliesAndIsNeverSentAgain(t *testing.T) {
 				t.Errorf("got %q", got)
 			}
 		}
-		if sent := f.count("TUTTI.RELAY", 0, 1, 2); sent != 6 {
+		if sent := f.count("ECHO", 0, 1, 2); sent != 6 {
 			t.Errorf("6 reads were sent %d times", sent)
 		}
 	})
@@ -83,7 +89,7 @@ func TestAGroupWaitsBehindNoOtherAndIsNamedToTheNode(t *testing.T) {
 				case "TUTTI.GROUP":
 					f.with(func() { named = append(named, args[1]) })
 					return "+OK"
-				case "TUTTI.RELAY":
+				case "ECHO":
 					time.Sleep(30 * ms)
 					return ":1"
 				}
@@ -93,7 +99,7 @@ func TestAGroupWaitsBehindNoOtherAndIsNamedToTheNode(t *testing.T) {
 		began, got := time.Now(), make(chan string)
 		for group := range Groups {
 			go func() {
-				reply, _ := relay(c, Relay{Commands: 1, Group: group})
+				reply, _ := relay(c, Relay{Commands: echoes(""), Group: group})
 				got <- reply
 			}()
 		}
@@ -104,13 +110,6 @@ func TestAGroupWaitsBehindNoOtherAndIsNamedToTheNode(t *testing.T) {
 		}
 		if slices.Sort(named); !slices.Equal(named, []string{"1", "2", "3", "4", "5"}) {
 			t.Errorf("the node was told of groups %v", named)
-		}
-		named = nil
-		for _, group := range []int{0, 3, 3} {
-			relay(c, Relay{Commands: 1, Costly: true, Group: group})
-		}
-		if !slices.Equal(named, []string{"1"}) {
-			t.Errorf("for costly calls, it was told of groups %v", named)
 		}
 	})
 }

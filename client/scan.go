@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"github.com/brightgate/tutti/internal/base/slot"
-	"github.com/brightgate/tutti/internal/redis/wire"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 )
 
 // Scan yields the keys of the whole cluster that match one of Redis's glob patterns, such as "{row7}:*". A key that is present
@@ -14,7 +14,7 @@ import (
 func (c *Client) Scan(ctx context.Context, pattern string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		c.AwaitSpans(ctx)
-		for cursor := 0; cursor < c.Ensembles()*wire.ScanPlaces; {
+		for cursor := 0; cursor < c.Ensembles()*mux.ScanPlaces; {
 			next, keys, err := c.scanPage(ctx, cursor, pattern)
 			if err != nil {
 				yield("", err)
@@ -37,8 +37,8 @@ func (c *Client) scanPage(ctx context.Context, cursor int, pattern string) (next
 	for _, arg := range []string{strconv.Itoa(cursor), "MATCH", pattern, "COUNT", "1000"} {
 		addArg(&w.Call, arg)
 	}
-	w.slot, _ = slot.Range(cursor/wire.ScanPlaces, c.Ensembles())
-	w.relay.Survey = true
+	w.slot, _ = slot.Range(cursor/mux.ScanPlaces, c.Ensembles())
+	w.relay.Costly = true
 	if err := c.wait(ctx, w); err != nil {
 		return 0, nil, err
 	}

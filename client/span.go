@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
-	"github.com/brightgate/tutti/internal/redis/wire"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 )
 
 // Span is a command on keys of several slots that a proxy passes on for one of its callers. It is what
@@ -21,15 +21,16 @@ type Span struct {
 	Args [][]byte
 	// Room bounds the values in the reply. A read that would exceed it gets TOOBIG, with their size.
 	Room int
-	// Group and Sender are as in a Relay.
+	// Group, Payer and Sender are as in a Relay.
 	Group  int
+	Payer  uint32
 	Sender Sender
 }
 
 // Span makes c a call that passes such a command on. Its result is Reply.
 func (c *Call) Span(s Span) {
 	c.describe(kindSpan, true, "")
-	c.slot, c.relay = 0, Relay{Group: s.Group, Sender: s.Sender}
+	c.slot, c.relay = 0, Relay{Group: s.Group, Payer: s.Payer, Sender: s.Sender}
 	request, several, err := basket.ParseAny(s.Args)
 	if c.invalid = err; err == nil {
 		if request.Room = min(s.Room, basket.MaxRoom); s.Sender != nil {
@@ -50,6 +51,7 @@ type conductor struct {
 	client          *Client
 	began, deadline instant
 	group           int
+	payer           uint32
 	// inside is set while it has a place, which it got at entered. They belong to the spanQueue.
 	inside  bool
 	entered instant
@@ -91,7 +93,7 @@ const (
 	tidyFor = time.Second
 	// closingGrace is how long Close waits for such steps, so that a program that ends leaves no keys marked.
 	closingGrace = 100 * time.Millisecond
-	// A step with more than ordinaryBytes of keys and values may be made to wait, and so has a connection to itself.
+	// A step with more than ordinaryBytes of keys and values may be made to wait, and so is sent as a costly one.
 	ordinaryBytes = 4 << 10
 )
 
@@ -101,7 +103,7 @@ var errContended = ServerError("TRYAGAIN undecided: other requests across slots 
 func (b *batch) conduct(call *Call) {
 	var seed [16]byte
 	rand.Read(seed[:])
-	d := &conductor{client: b.client, began: b.now, deadline: call.deadline, group: call.relay.Group, call: call}
+	d := &conductor{client: b.client, began: b.now, deadline: call.deadline, group: call.relay.Group, payer: call.relay.Payer, call: call}
 	r := call.named.request
 	r.Plenty, r.Ensembles, r.LastLoss = &b.client.conductors.plenty, len(*b.client.routes.Load()), b.client.home.lastLoss()
 	d.machine = basket.NewCoordinator(r, seed, call.deadline-b.now)
@@ -186,7 +188,7 @@ func (d *conductor) callFor(step basket.Step, whole *Call, sender Sender, now in
 	for _, arg := range step.Args[1:] {
 		addArg(&s.Call, arg)
 	}
-	s.slot, s.relay = step.Slot, Relay{Group: d.group, Costly: step.Bytes > ordinaryBytes}
+	s.slot, s.relay = step.Slot, Relay{Group: d.group, Payer: d.payer, Costly: step.Bytes > ordinaryBytes}
 	if step.Decides {
 		s.relay.Sender = sender
 	}
@@ -229,7 +231,7 @@ func (d *conductor) ended(s *stepCall) {
 func (d *conductor) conclude(call *Call, result *basket.Result, fate basket.Fate) error {
 	switch {
 	case fate == basket.Unknown && result.Error != "":
-		return failure(ErrUnknown, ServerError(wire.Refusal(result.Error).String()))
+		return failure(ErrUnknown, ServerError(mux.ErrorLine(result.Error)))
 	case fate == basket.Unknown && d.client.closed():
 		return errAbandoned
 	case fate == basket.NotApplied && d.client.closed():
@@ -243,7 +245,7 @@ func (d *conductor) conclude(call *Call, result *basket.Result, fate basket.Fate
 	case fate == basket.Cramped:
 		return failure(ErrNotApplied, ServerError("TOOBIG "+strconv.Itoa(d.machine.Needs())))
 	case result.Error != "":
-		return failure(ErrNotApplied, ServerError(wire.Refusal(result.Error).String()))
+		return failure(ErrNotApplied, ServerError(mux.ErrorLine(result.Error)))
 	}
 	call.Reply = call.named.several.Reply(result)
 	return nil

@@ -6,10 +6,13 @@ import (
 	"math/bits"
 	"strconv"
 	"sync"
+
+	"github.com/brightgate/tutti/internal/protocol/mux"
 )
 
 const (
-	maxReplyBytes = 1 << 30
+	// longestCount is that of the line which begins a command.
+	longestCount  = len("*4294967295\r\n")
 	maxReplyDepth = 16
 	// keptBuffer is the largest buffer that is kept for another use.
 	keptBuffer = 256 << 10
@@ -106,7 +109,7 @@ func (p *parser) bulk() []byte {
 		return nil
 	}
 	if n > int64(len(p.rest))-2 {
-		p.fail(n <= maxReplyBytes)
+		p.fail(n <= mux.MaxReply)
 		return nil
 	}
 	s := p.rest[:n:n]
@@ -158,6 +161,15 @@ func (p *parser) skip(depth int) {
 	}
 }
 
+// checkedValue reads a value of any type.
+func (p *parser) checkedValue() any {
+	whole := *p
+	if p.skip(0); p.bad {
+		return nil
+	}
+	return whole.value()
+}
+
 // value reads a value of any type, which skip has already found well formed.
 func (p *parser) value() any {
 	switch p.peek() {
@@ -197,6 +209,7 @@ type replyReader struct {
 	buf     []byte
 	used    int // bytes of buf that earlier replies took
 	replies [][]byte
+	frames  []mux.Reply
 	// mayResize, unless nil, is asked before buf gets another size.
 	mayResize func(size int) bool
 }
@@ -206,15 +219,12 @@ type replyReader struct {
 func (r *replyReader) read() ([][]byte, error) {
 	// The read may wait for ever, and the last replies must not keep a buffer that has been replaced.
 	clear(r.replies)
-	if !r.makeRoom() {
-		return nil, errNoRoom
-	}
-	n, err := r.from.Read(r.buf[len(r.buf):cap(r.buf)])
-	r.buf, r.replies = r.buf[:len(r.buf)+n], r.replies[:0]
+	r.replies = r.replies[:0]
+	err := r.fill()
 	for r.used < len(r.buf) {
 		p := parser{rest: r.buf[r.used:]}
 		if p.skip(0); p.bad {
-			if !p.short || len(r.buf) > maxReplyBytes {
+			if !p.short || len(r.buf) > mux.MaxReply {
 				err = errMalformed
 			}
 			break
@@ -224,6 +234,30 @@ func (r *replyReader) read() ([][]byte, error) {
 		r.used = end
 	}
 	return r.replies, err
+}
+
+// readFrames is read for a connection that speaks in frames.
+func (r *replyReader) readFrames() ([]mux.Reply, error) {
+	clear(r.frames)
+	r.frames = r.frames[:0]
+	for err := r.fill(); ; {
+		reply, size, malformed := mux.ReadReply(r.buf[r.used:])
+		if malformed != nil {
+			return r.frames, errMalformed
+		} else if size == 0 {
+			return r.frames, err
+		}
+		r.frames, r.used = append(r.frames, reply), r.used+size
+	}
+}
+
+func (r *replyReader) fill() error {
+	if !r.makeRoom() {
+		return errNoRoom
+	}
+	n, err := r.from.Read(r.buf[len(r.buf):cap(r.buf)])
+	r.buf = r.buf[:len(r.buf)+n]
+	return err
 }
 
 // makeRoom drops what has been used. The buffer starts small, since a client may have thousands,
@@ -242,8 +276,8 @@ func (r *replyReader) makeRoom() bool {
 	return true
 }
 
-// spareBuffers has a pool for each power of two. A gateway's large replies are spread over hundreds of
-// connections, and each would otherwise leave several times its size as garbage.
+// spareBuffers has a pool for each power of two. A large reply would
+// otherwise leave several times its size as garbage.
 var spareBuffers [bits.UintSize]sync.Pool
 
 // largestSpare holds one value of the largest size. Longer replies are too rare to keep memory for.

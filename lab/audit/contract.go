@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"net/http"
@@ -133,26 +134,36 @@ func refusals(c *Cluster, w goClient) {
 }
 
 func deadlines(c *Cluster, w goClient) {
-	p := leaderOf(c, w, "by")
-	n := dial(p.addr())
-	clock, _ := n.call("TUTTI.CLOCK").([]any)
-	if !expect("P34", len(clock) == 2, "TUTTI.CLOCK failed") {
+	n := dial(leaderOf(c, w, "by").addr())
+	clock, isTime := n.call("TUTTI.CLOCK").(int64)
+	if !expect("P34", isTime && n.call("TUTTI.FRAMES") == "OK", "TUTTI.CLOCK or TUTTI.FRAMES failed") {
 		return
 	}
-	by := func(after int64) any {
-		return n.call("TUTTI.BY", clock[0].(string), itoa(clock[1].(int64)+after), "INCR", "by")
-	}
-	expect("P34", by(3600_000*ms) == int64(1), "a write within its deadline did not apply")
-	expect("P34", codeOf(by(-1)) == "TRYAGAIN", "a write past its deadline was not refused")
-	kill(p)
-	start(p)
-	for t := now(); now()-t < 20000*ms && leaderOf(c, w, "by") != p; {
-		time.Sleep(d(100))
-	}
-	n = dial(leaderOf(c, w, "by").addr())
-	x := by(3600_000 * ms)
+	expect("P34", n.callBy(clock+3600_000*ms, "INCR", "by") == int64(1), "a write within its deadline did not apply")
+	x := n.callBy(clock-1, "INCR", "by")
 	v, _ := w.insist("GET", "by")
-	expect("P34", codeOf(x) != "" && v == "1", "a deadline of an earlier run got %v, and the counter is %v", x, v)
+	expect("P34", codeOf(x) == "TRYAGAIN" && v == "1", "a write past its deadline got %v, and the counter is %v", x, v)
+}
+
+// callBy is call for a connection that speaks in frames, as docs/commands.md describes them.
+func (c *conn) callBy(deadline int64, args ...string) any {
+	const hasTerms, replyHeader = 32, 9
+	body := encode(args)
+	c.SetDeadline(time.Now().Add(10 * time.Second))
+	binary.Write(c, binary.LittleEndian, struct {
+		Length, ID           uint32
+		Flags                uint8
+		ReplyLimit           uint32
+		StartBy              int64
+		Caller, Payer, Place uint32
+	}{Length: uint32(len(body)), Flags: hasTerms, StartBy: deadline})
+	c.Write(body)
+	c.r.Discard(replyHeader)
+	reply, err := c.read()
+	if err != nil {
+		return respErr("conn " + err.Error())
+	}
+	return reply
 }
 
 func shortStalls(c *Cluster, w goClient) {
@@ -323,7 +334,7 @@ func secured(dir string) {
 			expect(ids, codeOf(x) != "", "a stranger's %v at %s got %v", cmd, p, x)
 		}
 		for _, cmd := range [][]string{{"SET", "k", "2"}, {"GETDEL", "k"}, {"GETEX", "k", "PX", "1"}, {"BITFIELD", "k", "SET", "u8", "0", "50"}, {"EVAL", "return redis.call('DEL', KEYS[1])", "1", "k"},
-			{"ONCE", "{k}r", "DEL", "k"}, {"CAS.DO", "{k}r", "DEL", "k"}, {"CAS.DO", "r", "DEL", "k"}, {"MSET", "k", "2", "other", "2"}, {"TUTTI.RELAY", "2", "1000", "3", "SET", "k", "2"}, {"TUTTI.EXEC", "3", "SET", "k", "2"}} {
+			{"ONCE", "{k}r", "DEL", "k"}, {"CAS.DO", "{k}r", "DEL", "k"}, {"CAS.DO", "r", "DEL", "k"}, {"MSET", "k", "2", "other", "2"}, {"TUTTI.EXEC", "3", "SET", "k", "2"}} {
 			n := open("read")
 			n.call(cmd...)
 			n.do(5*time.Second, []string{"MULTI"}, cmd, []string{"EXEC"})

@@ -19,7 +19,7 @@ var lookupBugs = []mutant{
 	{"lookup-older-than-earlier-read", "a read shows less than the one before it in its pipeline",
 		[]edit{{"redis/resp", "a.outdated.add(p.slot)", ""}}},
 	{"lookup-before-session-changes", "a read is looked up before an earlier MULTI or RESET of its pipeline",
-		[]edit{{"redis/resp", "plainSoFar = plainSoFar && p.plain()", ""}}},
+		[]edit{{"redis/resp", "plainSoFar = plainSoFar && (p.plain() || c.frames != nil)", ""}}},
 	{"lookup-outside-prefixes", "a lookup shows another user's key",
 		[]edit{{"redis/resp", "&& c.mayName(p)", ""}}},
 	{"lookup-without-greeting", "a node answers the plain reads of a caller that has named no cluster",

@@ -37,6 +37,7 @@ var catalog = slices.Concat(
 	interpreterBugs,
 	scriptBugs,
 	sharingBugs,
+	frameBugs,
 	userBugs,
 	upgradeBugs,
 )

@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -156,14 +157,17 @@ func (c *caller) send(op *commandOp, deadline time.Duration, done func(kv.Outcom
 			}
 		})
 	}
-	end(window*1000/(1000-maxDrift)+time.Microsecond, kv.Unknown)
+	// A copy with a place waits at the leader, unless its deadline is near or there is no room. The answer then comes after its window.
+	sent, pass, awaited := n.clock.Now(), c.pass, window
+	if pass.Place = op.place; op.place != 0 && deadline-w.now >= 2*window && w.chance(0.8) {
+		pass.Waits, pass.Connection, awaited = true, op.place, 2*window
+	}
+	end(awaited*1000/(1000-maxDrift)+time.Microsecond, kv.Unknown)
 	answer := func(outcome kv.Outcome, _ quorum.NodeID) {
 		if lag, lost := w.carry(link, repliesLost); !lost {
 			end(lag+w.upTo(w.latency), outcome)
 		}
 	}
-	sent, pass := n.clock.Now(), c.pass
-	pass.Place = op.place
 	req := &kv.Request{Op: op, Slot: slot.Of(op.call.Args[1]), Pass: pass, StartBy: sent.Add(window), Incarnation: n.bootID, Finish: answer}
 	if lag, lost := w.carry(link, requestsLost); !lost {
 		n.later(lag+w.upTo(w.latency), func() {
@@ -256,7 +260,7 @@ func (co *coordination) proceed(steps []basket.Step) {
 	case fate != basket.Answered:
 		co.end(nil, client.ErrNotApplied)
 	case result.Error != "":
-		co.end(nil, client.ServerError(wire.Refusal(result.Error).String()))
+		co.end(nil, client.ServerError(mux.ErrorLine(result.Error)))
 	default:
 		co.end(co.several.Reply(&result), nil)
 	}

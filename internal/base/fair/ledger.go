@@ -63,8 +63,6 @@ type Account struct {
 	used usage
 	// known is set once some work of its own has begun. Until then it has its client's level for a past.
 	known bool
-	// spent is the cost of all its work since it was opened or renewed, whether or not anybody waited.
-	spent time.Duration
 	// queued is the cost of all that it is waiting to do.
 	queued time.Duration
 }
@@ -102,23 +100,6 @@ func (a *Account) Close() {
 	a.ledger.mu.Lock()
 	defer a.ledger.mu.Unlock()
 	a.leave()
-}
-
-// Renew forgets the account's past, for a connection that a gateway has handed to another caller. So of a
-// gateway's requests, the one that has had the least goes first. The client is forgiven nothing.
-func (a *Account) Renew() {
-	a.ledger.mu.Lock()
-	defer a.ledger.mu.Unlock()
-	a.known = true
-	a.used = usage{}
-	a.spent = 0
-}
-
-// Spent returns what the account's work has cost since it was opened or renewed.
-func (a *Account) Spent() time.Duration {
-	a.ledger.mu.Lock()
-	defer a.ledger.mu.Unlock()
-	return a.spent
 }
 
 func (a *Account) join(id ClientID) {

@@ -136,7 +136,7 @@ func (q *Queue) Leave(a *Account, expected, actual time.Duration) {
 	defer q.ledger.mu.Unlock()
 	now := q.ledger.Now()
 	q.underWay -= expected
-	q.spend(a, now, actual-expected)
+	q.spend(now, actual-expected)
 	if len(q.waiting) > 0 || actual < expected {
 		a.charge(now, actual-expected)
 	}
@@ -157,11 +157,10 @@ func (q *Queue) admit(a *Account, now, cost time.Duration) {
 	if q.capacity.Window > 0 {
 		q.underWay += cost
 	}
-	q.spend(a, now, cost)
+	q.spend(now, cost)
 }
 
-func (q *Queue) spend(a *Account, now, cost time.Duration) {
-	a.spent += cost
+func (q *Queue) spend(now, cost time.Duration) {
 	if q.capacity.Rate > 0 {
 		q.paidAt = max(q.paidAt, now-savedTime) + time.Duration(float64(cost)/q.capacity.Rate)
 	}

@@ -64,7 +64,7 @@ func (m *markedKeys) hold(w waiter, obstacle []byte) bool {
 	switch {
 	case w.inLine:
 		m.byConnection[w.Pass.Connection].obstacle = obstacle
-	case w.Pass.Waits:
+	case w.Pass.Waits && m.lead.peer.env.Waiting < maxWaiting/2: // The rest is for requests that can end, and may free the keys.
 		if m.byConnection == nil {
 			m.byConnection = map[uint32]*line{}
 		}
@@ -110,7 +110,9 @@ func (m *markedKeys) resume() {
 			w := ln.waiters[0]
 			connection := w.Pass.Connection
 			if p.env.Now >= w.deadline() {
-				m.queue.Leave(&w.Pass)
+				if w.Pass.Place == 0 { // Any other comes again.
+					m.queue.Leave(&w.Pass)
+				}
 				p.finish(w, kv.Undecided, 0)
 			} else if !p.start(w) {
 				break

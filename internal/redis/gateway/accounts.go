@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -267,7 +268,7 @@ func (a *accounts) open(ctx context.Context, key [sha256.Size]byte, user, passwo
 		}
 		a.cfg.Log.Warn("cannot ask the cluster about a password", "error", err)
 		// The reason names nodes, and the caller is still a stranger.
-		if refusal := nodeError(err); refusal.IsMismatch() {
+		if refusal := nodeError(err); refusal != nil && mux.IsMismatch(refusal.String()) {
 			kind, _, _ := strings.Cut(refusal.Text, ":")
 			return nil, wire.Errorf(wire.ClusterDown, "%s: the password was not checked, since the gateway cannot use the nodes at its --addr; see its log", kind)
 		}

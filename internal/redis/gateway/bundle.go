@@ -8,7 +8,6 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/redis/resp"
-	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // bundle is a short cut for most of a pipeline: small reads that arrived together, have one leader, and are behind nothing else
@@ -21,7 +20,7 @@ type bundle struct {
 	leader int
 	reads  []bundled
 	call   client.Call
-	parts  []client.Bundled
+	parts  []client.Relayed
 	room   [maxBundle]bundled // backs reads, which must not move
 }
 
@@ -135,13 +134,12 @@ func (*bundle) takeTurn(time.Time) {}
 // prepare makes the bundle's call.
 func (b *bundle) prepare(now time.Time) {
 	g, first := b.caller.gateway, b.reads[0].read
-	relay := client.Relay{Slot: first.Slot, RESP3: first.RESP3, ReplyLimit: first.ReplyLimit, Sender: b, Group: g.sources.groupOf(b.caller.source, false)}
+	relay := client.Relay{Slot: first.Slot, RESP3: first.RESP3, Bundle: true, Sender: b, Group: g.sources.groupOf(b.caller.source, false)}
 	for i := range b.reads {
 		read := b.reads[i].read
-		relay.ReplyLimit = min(relay.ReplyLimit, read.ReplyLimit)
-		b.parts = append(b.parts, client.Bundled{Encoded: read.Encoded, Args: read.Args})
+		b.parts = append(b.parts, client.Relayed{Encoded: read.Encoded, ReplyLimit: read.ReplyLimit})
 	}
-	relay.Bundle = b.parts
+	relay.Commands = b.parts
 	b.call.Timeout = max(g.answerBy(first.Arrived()).Sub(now), 1)
 	b.call.Relay(relay)
 }
@@ -156,14 +154,16 @@ func (b *bundle) Prefetch() { prefetch.Slice(b.room[:8]) }
 func (b *bundle) ended() {
 	c := b.caller
 	var answers [maxBundle][]byte
-	if b.call.Err == nil {
-		copy(answers[:], b.call.Replies)
+	for i, reply := range b.call.Replies {
+		if b.call.Err == nil && fateOf(reply.Status).Ends() {
+			answers[i] = reply.Body
+		}
 	}
 	var next [maxBundle]*turn
 	c.mu.Lock()
 	for i := range b.reads {
 		read, first := b.reads[i].read, b.reads[i].first
-		if answers[i] != nil && fates[wire.Judge(answers[i])].Ends() && first.line == nil {
+		if answers[i] != nil && first.line == nil {
 			prefetch.Value(read)
 			continue
 		}

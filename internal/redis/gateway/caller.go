@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -29,8 +30,10 @@ type caller struct {
 
 	// charged is what pays for the caller's use of the gateway.
 	charged *fair.Account
-	// lately is the time.Duration that its runs have lately cost, or zero before the first.
-	lately atomic.Int64
+	// payer stands for the caller at the nodes, which charge it for costly commands.
+	payer uint32
+	// scriptsCostlyUntil is a mono.Time, up to which its scripts are not tried as ordinary commands.
+	scriptsCostlyUntil atomic.Int64
 
 	connection admission.Connection
 	detours    detours
@@ -42,7 +45,7 @@ type caller struct {
 }
 
 func (g *Gateway) newCaller(from netip.Addr, sender *resp.Sender, account *account, charged *fair.Account) *caller {
-	c := &caller{gateway: g, source: g.sources.join(from), sender: sender, account: account, charged: charged}
+	c := &caller{gateway: g, source: g.sources.join(from), sender: sender, account: account, charged: charged, payer: rand.Uint32()}
 	c.connection.HungUp, c.connection.Stuck = c.hungUpBy, c.isStuck
 	return c
 }
@@ -74,7 +77,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	// All start together, so that they share packets.
 	c.bundler.start(now)
 	for _, l := range c.opened {
-		if cluster != nil && l.waiting[0].Ticket.Stage() == admission.Clear && l.findPlace(cluster) && l.prepare(now) {
+		if cluster != nil && l.waiting[0].Ticket.Stage() == admission.Clear && l.prepare(now) {
 			c.calls = append(c.calls, &l.call)
 		} else {
 			l.advance()

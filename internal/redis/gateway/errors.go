@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -19,10 +20,17 @@ var (
 	errClosing = wire.Errorf(wire.ClusterDown, "the gateway is shutting down")
 )
 
-// fates says what became of a command that got a reply with a verdict.
-var fates = [...]admission.Fate{
-	wire.Answered: admission.Answered, wire.Barred: admission.Barred, wire.Unknown: admission.Unknown,
-	wire.Passing: admission.TurnedDown, wire.Cramped: admission.TurnedDown,
+// fateOf says what became of a command that got a reply.
+func fateOf(s mux.Status) admission.Fate {
+	switch {
+	case s.IsResult():
+		return admission.Answered
+	case s == mux.Unknown:
+		return admission.Unknown
+	case s == mux.Barred:
+		return admission.Barred
+	}
+	return admission.TurnedDown
 }
 
 // nodeError returns the reply from a node that err wraps, or nil.

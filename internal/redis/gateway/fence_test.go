@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/admission"
@@ -443,16 +442,6 @@ func TestAReadDoesNotWaitForTheRestOfACostlyRunToBeSentAgain(t *testing.T) {
 	}
 	next.Finish(kv.Late, 0)
 	again := <-n.held
-	places, charged, free := g.places.of(g.accounts.anonymous.client.Load(), n.slot), g.places.ledger.Open(fair.ClientID{}, nil), 0
-	for places.TryEnter(charged, placeCost) {
-		free++
-	}
-	for range free {
-		places.Leave(charged, placeCost, 0)
-	}
-	if free > placesPerNode-mostPlacesOfARun {
-		t.Errorf("the rest of a run that was cut short leaves %d places for others like it", free)
-	}
 	if !g.awaitTicket(read, time.Now().Add(answerWithin/2)) {
 		t.Error("the read waits for a write that was sent again after it came")
 	}

@@ -70,7 +70,6 @@ type Gateway struct {
 	accounts  *accounts
 	pauses    *pauseWatch
 	mirrors   *mirrors
-	places    places
 	fence     admission.Fence
 	sources   sources
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
@@ -83,7 +82,7 @@ type Gateway struct {
 }
 
 func newGateway(cfg Config, ledger *fair.Ledger) *Gateway {
-	g := &Gateway{cfg: cfg, accounts: newAccounts(cfg), pauses: newPauseWatch(cfg.Log), mirrors: newMirrors(ledger), places: places{ledger: ledger}}
+	g := &Gateway{cfg: cfg, accounts: newAccounts(cfg), pauses: newPauseWatch(cfg.Log), mirrors: newMirrors(ledger)}
 	g.sources.byAddress = map[netip.Addr]*source{}
 	g.surveys = ledger.NewQueue(fair.Capacity{Window: (maxSurveys + 1) * placeCost})
 	g.largeWaits = ledger.NewQueue(fair.Capacity{Window: (maxLargeWaits + 1) * placeCost})

@@ -54,7 +54,7 @@ func TestItIsAClusterOfOneNodeThatPretendsNothing(t *testing.T) {
 		EXEC => CROSSSLOT...
 		SET a x => OK
 		INCR a => ERR value is not an integer or out of range
-		TUTTI.RELAY 2 100 2 AUTH secret => ERR this is a gateway...`, host, port))
+		TUTTI.FRAMES => ERR this is a gateway...`, host, port))
 }
 
 func TestScanAndDBSizeCoverEveryEnsembleThroughRefusals(t *testing.T) {

@@ -153,7 +153,7 @@ func TestMirrorsArePaidForBeforeTheyAreMade(t *testing.T) {
 	n, g := startWatchedNode(t)
 	n.putZeros()
 	g.mirrors.mu.Lock()
-	g.mirrors.memory = g.places.ledger.NewPool(room, 0)
+	g.mirrors.memory = g.front.Ledger.NewPool(room, 0)
 	g.mirrors.mu.Unlock()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

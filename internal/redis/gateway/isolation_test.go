@@ -24,13 +24,13 @@ func TestSlowScriptsDoNotHoldUpLargeValues(t *testing.T) {
 	c.script("GET large => " + large)
 }
 
-// Each of these runs keeps its connection to the node busy for a second, and there are more than places.
-func TestAPipelineOfSlowScriptsLeavesPlacesForOthers(t *testing.T) {
+// Each of these scripts waits at the node for a second.
+func TestAPipelineOfSlowScriptsLeavesRoomForOthers(t *testing.T) {
 	n, g, c := setUp(t)
 	large := strings.Repeat("x", 2*costlyBytes)
 	c.script("SET large " + large + " => OK")
 	var scripts []string
-	for i := range 4 * placesPerNode {
+	for i := range 512 {
 		scripts = append(scripts, fmt.Sprint("EVAL_RO return(1) 1 ", i))
 	}
 	before := n.seen()
@@ -49,7 +49,7 @@ func TestTheCallerWithTheMostMirrorsPaysForAShortage(t *testing.T) {
 	const mirrorsThatFit = 8
 	_, g, polite := setUp(t)
 	g.mirrors.mu.Lock()
-	g.mirrors.memory = g.places.ledger.NewPool(mirrorsThatFit*(nodeOverhead+64<<10), 0)
+	g.mirrors.memory = g.front.Ledger.NewPool(mirrorsThatFit*(nodeOverhead+64<<10), 0)
 	g.mirrors.mu.Unlock()
 	greedy := call(t, g)
 	// The test's node cannot watch keys, so a mirror has nothing but its progress to report.
@@ -90,7 +90,7 @@ func TestWaitsForLargeValuesTakeTurns(t *testing.T) {
 	large := strings.Repeat("x", 2*smallWait)
 	c.script("SET large " + large + " => OK\nSET small x => OK")
 	c.script("CAS.WAIT 0 large 0 {large}absent 0 => [[" + large + " 1] [nil 0]]")
-	g.largeWaits.TryEnter(g.places.ledger.Open(fair.ClientID{}, nil), maxLargeWaits*placeCost)
+	g.largeWaits.TryEnter(g.front.Ledger.Open(fair.ClientID{}, nil), maxLargeWaits*placeCost)
 	c.script("CAS.WAIT 0 small 0 => [[x 2]]\nCAS.WAIT 0 large 0 => NOTAPPLIED...")
 }
 
@@ -144,22 +144,11 @@ func TestGuessesFromEverNewAddressesDoNotKeepASecondTryOut(t *testing.T) {
 	})
 }
 
-func TestAnOrdinaryReadNeedsNoPlace(t *testing.T) {
-	_, g, c := setUp(t)
-	value := strings.Repeat("x", 12<<10)
-	c.script("SET k " + value + " => OK")
-	g.places.byNode.Range(func(_, q any) bool {
-		return q.(*fair.Queue).Enter(t.Context(), g.places.ledger.Open(fair.ClientID{}, nil), placesPerNode*placeCost)
-	})
-	// On the first connection, the read could still join the costly line of the write.
-	call(t, g).script("GET k => " + value)
-}
-
 func TestJoiningAMirrorThatFitsCostsNobodyItsConnection(t *testing.T) {
 	const subscribers = 4
 	_, g, _ := setUp(t)
 	g.mirrors.mu.Lock()
-	g.mirrors.memory = g.places.ledger.NewPool(nodeOverhead+testEnsembles*ensembleOverhead+subscribers*(subscriptionOverhead+testEnsembles), 0)
+	g.mirrors.memory = g.front.Ledger.NewPool(nodeOverhead+testEnsembles*ensembleOverhead+subscribers*(subscriptionOverhead+testEnsembles), 0)
 	g.mirrors.mu.Unlock()
 	var callers []*testCaller
 	for range subscribers {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -12,18 +11,21 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 const (
 	// maxRun and maxRunBytes bound a run.
-	maxRun      = 256
+	maxRun      = mux.MaxGroup
 	maxRunBytes = 32 << 10
 	// No node would take a command for an ordinary one if it is longer than costlyBytes, or its reply than costlyReply.
 	costlyBytes, costlyReply = 8 << 10, 16 << 10
-	// keptBytes and keptCommands bound the buffers of a line that is reused.
-	keptBytes, keptCommands = 2 << 10, 32
+	// After a node has found one of a caller's scripts costly, the others count as such for costlyFor.
+	costlyFor = time.Second
+	// keptCommands bounds the buffers of a line that is reused.
+	keptCommands = 32
 	// A line that the Go client cannot take at the moment waits for at least retryAfter, and at most longestRetry.
 	retryAfter, longestRetry = 10 * time.Millisecond, 250 * time.Millisecond
 )
@@ -32,7 +34,7 @@ const (
 //
 // The simple way to keep them in order is to send each when the last has been answered. But then a
 // pipeline of writes would take a sync for each. So the line sends a run: some writes followed by
-// some reads, in one request, of which a node runs nothing after a command that it has turned down.
+// some reads, as one chain, of which a node runs nothing after a command that it has turned down.
 // Only one run is under way at a time, and the Go client ends it only when each of its writes has
 // started or never will. So nothing that is sent later can overtake it.
 //
@@ -56,19 +58,19 @@ type line struct {
 	justAnswered bool
 	// obstacle is why the last run was not applied, or nil.
 	obstacle error
-	// costly is set once the line has had a command that is not ordinary. Each of its runs then needs a place.
+	// costly is set once the line has had a command that is not ordinary.
 	costly bool
-	place  permit
 	// launched is a time by which the writes of the run had been cleared.
 	launched mono.Time
 
 	call    client.Call
-	encoded []byte
+	relayed []client.Relayed
 	// grown is set once the line's buffers are too large to be worth reusing.
 	grown bool
 	// Most lines only ever have one command. These spare them memory elsewhere, which would be cold.
 	firstArrival, firstWaiting [1]*resp.Forwarded
-	firstReply                 [1][]byte
+	firstReply                 [1]mux.Reply
+	firstRelayed               [1]client.Relayed
 }
 
 var spareLines sync.Pool
@@ -79,7 +81,7 @@ func newLine(c *caller, slot int) *line {
 		l = new(line)
 		l.arrivals = l.firstArrival[:0]
 		l.waiting = l.firstWaiting[:0]
-		l.call.Replies = l.firstReply[:0]
+		l.call.Replies, l.relayed = l.firstReply[:0], l.firstRelayed[:0]
 		l.call.Done = func(*client.Call) { l.ended() }
 	}
 	prefetch.Value(l)
@@ -93,6 +95,8 @@ func (l *line) free() {
 		return
 	}
 	l.caller = nil
+	clear(l.relayed)
+	clear(l.call.Replies)
 	l.answered, l.justAnswered = time.Time{}, false
 	l.obstacle = nil
 	l.costly = false
@@ -140,9 +144,6 @@ func (l *line) advance() {
 		}
 		l.failHopeless(now)
 		fenced := len(l.waiting) > 0 && l.waiting[0].Ticket.Stage() == admission.Waiting
-		if cluster == nil || len(l.waiting) == 0 || fenced {
-			l.caller.leave(&l.place, 0)
-		}
 		switch {
 		case len(l.waiting) == 0:
 			continue
@@ -150,8 +151,6 @@ func (l *line) advance() {
 			time.AfterFunc(l.retryPause(now), l.advance)
 		case fenced:
 			l.caller.gateway.awaitFence(l.waiting[0].Ticket, l.deadline(l.waiting[0]), l.takeTurn)
-		case !l.findPlace(cluster):
-			go l.awaitPlace(cluster)
 		case !l.prepare(now):
 			continue
 		default:
@@ -171,32 +170,8 @@ func (l *line) retryPause(now time.Time) time.Duration {
 }
 
 // isCostly only saves a trip. It is the node that decides what is ordinary.
-func (c *caller) isCostly(f *resp.Forwarded) bool {
-	return f.Scripted && !c.runsAreBrief() || len(f.Encoded) > costlyBytes
-}
-
-// findPlace reports whether the next run has a place, or needs none.
-func (l *line) findPlace(cluster *client.Client) bool {
-	l.costly = l.costly || l.caller.isCostly(l.waiting[0])
-	if l.costly && !l.place.taken() {
-		wanted := l.caller.placeFor(cluster, l.turn.Slot)
-		if wanted.queue.TryEnter(l.caller.charged, wanted.expected) {
-			l.place = wanted
-		}
-	}
-	return !l.costly || l.place.taken()
-}
-
-func (l *line) awaitPlace(cluster *client.Client) {
-	ctx, cancel := context.WithDeadline(context.Background(), l.deadline(l.waiting[0]))
-	defer cancel()
-	wanted := l.caller.placeFor(cluster, l.turn.Slot)
-	if wanted.queue.Enter(ctx, l.caller.charged, wanted.expected) {
-		l.place = wanted
-	} else {
-		l.obstacle = client.ErrBusy
-	}
-	l.advance()
+func (c *caller) isCostly(f *resp.Forwarded, now time.Time) bool {
+	return len(f.Encoded) > costlyBytes || f.Scripted && int64(c.gateway.pauses.instant(now)) < c.scriptsCostlyUntil.Load()
 }
 
 // failHopeless ends the first commands, for as long as their time is up or the fence has refused them. Deadlines rise along a line.
@@ -235,30 +210,24 @@ func (l *line) prepare(now time.Time) bool {
 	if l.call.Timeout <= 0 {
 		return false
 	}
-	relay := client.Relay{Slot: l.turn.Slot, Encoded: first.Encoded, RESP3: first.RESP3, ReplyLimit: first.ReplyLimit, Sender: l}
-	relay.Costly = l.costly
+	l.costly = l.costly || l.caller.isCostly(first, now)
 	l.length, l.writes = l.launchRun()
 	if l.length == 0 {
 		return false
 	}
+	c := l.caller
+	clear(l.relayed)
+	l.relayed = l.relayed[:0]
 	for _, f := range l.waiting[:l.length] {
-		relay.Args += f.Args
-		f.Doubt.Sending(l.caller.gateway.pauses.instant(now))
+		l.relayed = append(l.relayed, client.Relayed{Encoded: f.Encoded, ReplyLimit: f.ReplyLimit})
+		f.Doubt.Sending(c.gateway.pauses.instant(now))
 	}
-	if l.length > 1 {
-		l.encoded = l.encoded[:0]
-		for _, f := range l.waiting[:l.length] {
-			l.encoded = append(l.encoded, f.Encoded...)
-		}
-		relay.Encoded = l.encoded
-	}
-	relay.Commands, relay.Writes = l.length, l.writes
-	relay.Group = l.caller.gateway.sources.groupOf(l.caller.source, l.writes > 0)
-	l.call.Relay(relay)
+	l.call.Relay(client.Relay{Slot: l.turn.Slot, Commands: l.relayed, Writes: l.writes, RESP3: first.RESP3, Costly: l.costly,
+		Payer: c.payer, Group: c.gateway.sources.groupOf(c.source, l.writes > 0), Sender: l})
 	if l.writes > 0 {
 		l.launched = l.caller.gateway.pauses.instant(time.Now())
 	}
-	l.grown = l.grown || cap(l.encoded) > keptBytes || cap(l.waiting) > keptCommands
+	l.grown = l.grown || cap(l.waiting) > keptCommands || l.costly && l.length > 1
 	return true
 }
 
@@ -270,9 +239,7 @@ func nextRun(commands []*resp.Forwarded) []*resp.Forwarded {
 			continue
 		}
 		writeAfterRead := f.Writes && !commands[i-1].Writes
-		// A run has one limit for its replies, the first command's, so all must have about that much room.
-		alike := f.RESP3 == commands[0].RESP3 && 2*f.ReplyLimit >= commands[0].ReplyLimit
-		if writeAfterRead || !alike || size > maxRunBytes || i == maxRun {
+		if writeAfterRead || f.RESP3 != commands[0].RESP3 || size > maxRunBytes || i == maxRun {
 			return commands[:i]
 		}
 	}
@@ -310,15 +277,6 @@ func (l *line) Prefetch() {
 
 // ended acts on the result of a run.
 func (l *line) ended() {
-	if l.place.taken() {
-		cost := l.call.Cost
-		if l.call.Err != nil {
-			// A run that was turned down, or never answered, is no sign that its caller's are cheap.
-			cost = max(cost, l.place.expected)
-		}
-		l.caller.noteCost(cost)
-		l.caller.leave(&l.place, cost)
-	}
 	for _, f := range l.waiting[:l.length] {
 		f.Ticket.Land()
 	}
@@ -333,13 +291,13 @@ func (l *line) ended() {
 }
 
 // gotReplies answers the commands of a run that are over, and sends the rest again. Without replies, every fate is unknown.
-func (l *line) gotReplies(replies [][]byte) {
+func (l *line) gotReplies(replies []mux.Reply) {
 	var few [8]admission.Sent
 	run := few[:0]
 	for i, f := range l.waiting[:l.length] {
 		run = append(run, admission.Sent{Writes: f.Writes, Fate: admission.Unknown, Doubt: &f.Doubt})
 		if replies != nil {
-			run[i].Fate = fates[wire.Judge(replies[i])]
+			run[i].Fate = fateOf(replies[i].Status)
 		}
 	}
 	over := admission.Settle(run)
@@ -348,35 +306,40 @@ func (l *line) gotReplies(replies [][]byte) {
 			l.fail(l.waiting[i], errUnknown)
 		} else {
 			l.justAnswered = true
-			l.caller.gateway.reply(l.waiting[i], replies[i])
+			l.caller.gateway.reply(l.waiting[i], replies[i].Body)
 		}
 	}
 	if l.dropFirst(over); over < len(replies) {
 		if l.costly && over > 0 {
 			// A node may serve only a few commands of each such run, and each answer renews the time of the rest.
 			l.caller.gateway.recall(l.waiting[:len(replies)-over]...)
-			if wire.Judge(replies[over]) == wire.Passing {
-				l.caller.noteCutShort()
-			}
 		}
-		if refusal := wire.ParseError(replies[over]); refusal.Verdict() == wire.Cramped {
+		switch refusal := wire.ParseError(replies[over].Body); {
+		case replies[over].Status == mux.TooBig:
 			l.makeRoom(refusal)
 			return
-		} else if refusal != nil {
+		case replies[over].Status == mux.MustWait:
+			l.becomeCostly()
+		case refusal != nil:
 			l.obstacle = client.ServerError(refusal.String())
 		}
 	}
 	l.advance()
 }
 
+// becomeCostly is for a line whose first command a node will not run as an ordinary one.
+func (l *line) becomeCostly() {
+	g := l.caller.gateway
+	if l.costly = true; l.waiting[0].Scripted {
+		l.caller.scriptsCostlyUntil.Store(int64(g.pauses.instant(time.Now()).Add(costlyFor)))
+	}
+	g.recall(l.waiting[:min(len(l.waiting), maxRun)]...)
+}
+
 // makeRoom sends the first command again once the caller has room for its reply.
 func (l *line) makeRoom(tooBig *wire.Error) {
 	size, _ := strconv.Atoi(tooBig.Text)
-	// A size of zero is the node's word for a command that is not ordinary.
-	l.costly = l.costly || size == 0 || size > costlyReply
-	if size == 0 && l.waiting[0].Scripted {
-		l.caller.noteCost(placeCost)
-	}
+	l.costly = l.costly || size > costlyReply
 	l.caller.gateway.recall(l.waiting[:min(len(l.waiting), maxRun)]...)
 	// The margin lets a value that keeps growing be read at last.
 	l.caller.detours.reserve(l.waiting[0], size+size/8, func(waited bool, err *wire.Error) {

@@ -13,7 +13,9 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 func TestALineThatIsAlwaysRefusedTriesLessAndLessOften(t *testing.T) {
@@ -255,7 +257,13 @@ func TestLargeRepliesAreNotFetchedForACallerThatHasGone(t *testing.T) {
 func TestARequestThatANodeWouldHangUpOnIsNotForwarded(t *testing.T) {
 	n, _, c := setUp(t)
 	n.inTurn()
-	c.script("SET k" + strings.Repeat(" NX", 1<<15-2) + " => ERR the request is too large")
+	c.script("MULTI => OK\nSET k" + strings.Repeat(" NX", 1<<15-2) + " => QUEUED\nEXEC => ERR the request is too large")
+	c.script("MULTI => OK")
+	for range 10 {
+		c.Write(wire.AppendCommand(nil, [][]byte{[]byte("SET"), []byte("k"), make([]byte, table.MaxValueBytes)}))
+		c.expect("QUEUED")
+	}
+	c.script("EXEC => ERR the request is too large")
 	if n.seen() != 0 {
 		t.Error("the request reached the node")
 	}

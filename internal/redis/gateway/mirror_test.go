@@ -13,7 +13,7 @@ func TestSubscribersWhoWaitForOneWatchPayForItOnce(t *testing.T) {
 	// Opening a watch uses up the allowance for a third of a second, and a subscriber waits for only four times that.
 	const each = time.Second / 3
 	g.mirrors.mu.Lock()
-	g.mirrors.opening = g.places.ledger.NewQueue(fair.Capacity{Rate: float64(perEnsembleOpened) / float64(each)})
+	g.mirrors.opening = g.front.Ledger.NewQueue(fair.Capacity{Rate: float64(perEnsembleOpened) / float64(each)})
 	g.mirrors.mu.Unlock()
 	deafCaller(t, g, "SUBSCRIBE watch:"+watchedPrefix+"another").awaitMessage("snapshot")
 

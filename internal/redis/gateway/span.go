@@ -84,7 +84,7 @@ func (s *span) start() {
 		s.awaited++
 		c.gateway.awaitFence(f.Ticket, deadline, s.takeTurn)
 	default:
-		s.call.Span(client.Span{Args: s.args, Room: s.room, Sender: s, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
+		s.call.Span(client.Span{Args: s.args, Room: s.room, Sender: s, Payer: c.payer, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
 		s.watchForOutage(cluster)
 		cluster.Start(&s.call)
 	}

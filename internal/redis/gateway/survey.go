@@ -11,6 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -34,6 +35,7 @@ type surveyed struct {
 	*client.Client
 	ensembles int
 	deadline  time.Time
+	payer     uint32
 }
 
 // survey runs ask once the cluster has been reached, the fence has let it read what it begins with, and it is this caller's turn.
@@ -46,7 +48,7 @@ func (c *caller) survey(arrived time.Time, beginsWith func(surveyed) admission.F
 		}
 		time.Sleep(retryAfter)
 	}
-	s := surveyed{Client: c.account.client.Load()}
+	s := surveyed{Client: c.account.client.Load(), payer: c.payer}
 	s.ensembles = s.Ensembles()
 	if s.deadline = g.answerBy(arrived); !c.passFence(beginsWith(s), s.deadline) {
 		return errFenced
@@ -70,7 +72,7 @@ func (s surveyed) reading(first, end int) (uses admission.Footprint) {
 
 // scanning is reading for the ensemble of a cursor.
 func (s surveyed) scanning(cursor uint64) admission.Footprint {
-	ensemble := int(min(cursor/wire.ScanPlaces, slot.Count))
+	ensemble := int(min(cursor/mux.ScanPlaces, slot.Count))
 	return s.reading(ensemble, ensemble+1)
 }
 
@@ -84,17 +86,14 @@ func (s surveyed) awaitMarks() {
 // question returns a call that sends a command to the leader of an ensemble, and then gives done the
 // reply or an error.
 func question(cluster surveyed, ensemble, writes int, args command.Args, done func([]byte, *wire.Error)) *client.Call {
-	encoded := wire.AppendBulkInt(nil, len(args))
-	for _, arg := range args {
-		encoded = wire.AppendBulk(encoded, arg)
-	}
+	asked := []client.Relayed{{Encoded: wire.AppendCommand(nil, args), ReplyLimit: maxScanReply}}
 	first, _ := slot.Range(ensemble, cluster.ensembles)
 	call := &client.Call{Timeout: max(time.Until(cluster.deadline), 1)}
-	call.Relay(client.Relay{Slot: first, Encoded: encoded, Args: 1 + len(args), Commands: 1, Writes: writes, ReplyLimit: maxScanReply, Survey: true})
+	call.Relay(client.Relay{Slot: first, Commands: asked, Writes: writes, Costly: true, Payer: cluster.payer})
 	call.Done = func(*client.Call) {
 		switch {
 		case call.Err == nil:
-			done(call.Replies[0], wire.ParseError(call.Replies[0]))
+			done(call.Replies[0].Body, wire.ParseError(call.Replies[0].Body))
 		case lastingError(call.Err) != nil:
 			done(nil, lastingError(call.Err))
 		default:
@@ -164,7 +163,7 @@ func (c *caller) Flush(arrived time.Time) *wire.Error {
 		}
 		return resp.FlushCluster(cluster.ensembles, func(cursors []uint64) ([]int, *wire.Error) {
 			cluster.deadline = g.answerBy(time.Now())
-			return askAll(cluster, "TUTTI.FLUSH", 1, cursors, wire.ScanPlaces)
+			return askAll(cluster, "TUTTI.FLUSH", 1, cursors, mux.ScanPlaces)
 		})
 	})
 }
@@ -220,7 +219,7 @@ func scanEnsemble(cluster surveyed, cursor uint64, options command.Args) (next u
 	var page []any
 	ended := make(chan *wire.Error, 1)
 	args := append(command.Args{[]byte("TUTTI.SCAN"), strconv.AppendUint(nil, cursor, 10)}, options...)
-	cluster.Start(question(cluster, int(cursor/wire.ScanPlaces), 0, args, func(reply []byte, err *wire.Error) {
+	cluster.Start(question(cluster, int(cursor/mux.ScanPlaces), 0, args, func(reply []byte, err *wire.Error) {
 		page, _ = client.DecodeReply(reply).([]any)
 		ended <- err
 	}))

@@ -3,13 +3,13 @@ package gateway
 import (
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -27,19 +27,19 @@ var errTooBig = errors.New("the reply is longer than its limit")
 // readForWait is the Go client's MGet, except that large values neither hold up other callers' reads
 // nor arrive for many callers at once.
 func (c *caller) readForWait(ctx context.Context, cluster *client.Client, keys []string) ([]client.Item, error) {
-	relay := client.Relay{Slot: slot.Of(keys[0]), Args: 2 + len(keys), Commands: 1, ReplyLimit: smallWait}
-	relay.Encoded = wire.AppendBulk(wire.AppendBulkInt(nil, 1+len(keys)), "CAS.GET")
+	args := [][]byte{[]byte("CAS.GET")}
 	for _, key := range keys {
-		relay.Encoded = wire.AppendBulk(relay.Encoded, key)
+		args = append(args, []byte(key))
 	}
-	if len(relay.Encoded) <= smallWait {
+	read := []client.Relayed{{Encoded: wire.AppendCommand(nil, args), ReplyLimit: smallWait}}
+	relay := client.Relay{Slot: slot.Of(keys[0]), Commands: read, Payer: c.payer}
+	if len(read[0].Encoded) <= smallWait {
 		items, err := c.readItems(ctx, cluster, relay, keys)
 		if err != errTooBig {
 			return items, err
 		}
 	}
-	relay.ReplyLimit = math.MaxInt32 // The node has a limit of its own.
-	relay.Costly = true
+	read[0].ReplyLimit, relay.Costly = 0, true
 	var items []client.Item
 	var err error = client.ErrBusy
 	c.inTurn(ctx, c.gateway.largeWaits, func() { items, err = c.readItems(ctx, cluster, relay, keys) })
@@ -53,10 +53,11 @@ func (c *caller) readItems(ctx context.Context, cluster *client.Client, relay cl
 	call := &client.Call{Timeout: max(min(time.Until(deadline), time.Until(c.gateway.answerBy(time.Now()))), 1)}
 	call.Relay(relay)
 	var reply any
+	var status mux.Status
 	done := make(chan struct{})
 	call.Done = func(*client.Call) {
 		if call.Err == nil {
-			reply = client.DecodeReply(call.Replies[0])
+			reply, status = client.DecodeReply(call.Replies[0].Body), call.Replies[0].Status
 		}
 		close(done)
 	}
@@ -66,7 +67,7 @@ func (c *caller) readItems(ctx context.Context, cluster *client.Client, relay cl
 		return nil, call.Err
 	}
 	if refusal, refused := reply.(client.ServerError); refused {
-		if refusal.Code() == wire.TooBig.String() {
+		if status == mux.TooBig || status == mux.MustWait {
 			return nil, errTooBig
 		}
 		return nil, refusal

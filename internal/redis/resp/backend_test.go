@@ -41,6 +41,7 @@ type fakeNode struct {
 	seq      table.Seq
 	waiting  []fakeRequest
 	stalled  bool
+	lastPass kv.Pass    // of the latest request that was submitted
 	outcome  kv.Outcome // unless Done, the fate of every request
 	flushes  int
 	// mayPass is what the last Read was told.
@@ -155,7 +156,7 @@ func (n *fakeNode) Read(at int, tx *kv.Txn, op kv.Op) bool {
 
 func (n *fakeNode) Submit(requests []*kv.Request) {
 	for _, req := range requests {
-		n.with(func() { n.waiting = append(n.waiting, fakeRequest{req.Slot, req}) })
+		n.with(func() { n.waiting, n.lastPass = append(n.waiting, fakeRequest{req.Slot, req}), req.Pass })
 	}
 	n.flush()
 }

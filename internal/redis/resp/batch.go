@@ -37,7 +37,11 @@ func (c *conn) runBatch() *wire.Error {
 					return errTalkative
 				}
 			}
-			c.handle(ahead, &ahead.requests[i])
+			if c.frames != nil {
+				c.handleFrame(ahead, &ahead.requests[i])
+			} else {
+				c.handle(ahead, &ahead.requests[i])
+			}
 			c.afterReply()
 			if c.quitting {
 				return nil
@@ -78,7 +82,7 @@ func (c *conn) afterReply() {
 		// Otherwise a crowd of pipelines would start more than can be committed in time. A node need not do this, since the Go client
 		// has a limit of its own, and shares a connection among callers who must not wait for each other's ensembles.
 		c.forwarder.pace()
-	} else if c.out.Len() >= batchOutput {
+	} else if c.collected().Len() >= batchOutput {
 		c.breakBatch()
 	}
 }
@@ -93,6 +97,17 @@ func (c *conn) slim() {
 func (c *conn) beginBatch() {
 	c.out, c.arrived = newOutput(), time.Now()
 	c.out.RESP3 = c.resp3
+	if c.frames != nil {
+		c.frames.out = newOutput()
+	}
+}
+
+// collected returns the replies that the batch has yet to send.
+func (c *conn) collected() *wire.Output {
+	if c.frames != nil {
+		return c.frames.out
+	}
+	return c.out
 }
 
 // endBatch sets the submitted requests going and sends the replies that are ready. It blocks
@@ -115,6 +130,11 @@ func (c *conn) endBatch() {
 		c.server.slowLog.noteBatch(c, took)
 	}
 	c.answered, c.started = [Kinds]int{}, 0
+	if f := c.frames; f != nil {
+		f.seal(c.out)
+		freeOutput(c.out)
+		c.out, f.out = f.out, nil
+	}
 	if !c.publish() || c.budget.evicted() {
 		c.quitting = true
 	}
@@ -150,6 +170,9 @@ func betweenBatches(c *conn, wait func()) {
 
 func (c *conn) fail(err *wire.Error) {
 	c.writeError(c.out, c.audienceFor(&c.call), err)
+	if c.frames != nil {
+		c.frames.status = statusOf(err)
+	}
 }
 
 // writeError may be called on any goroutine.

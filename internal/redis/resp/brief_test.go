@@ -21,28 +21,31 @@ func TestABriefScriptRunsOnASharedConnectionUnlessItMustWait(t *testing.T) {
 		s.admit(far)
 		c := &testClient{t: t, Conn: near, r: bufio.NewReader(near)}
 		c.greet()
-		const increment = "TUTTI.RELAY 2 100 4 EVAL return(redis.call([[INCR]],KEYS[1])) 1 a => "
-		c.script(increment + "TOOBIG 0") // It must be compiled.
-		c.script("EVAL return(redis.call([[INCR]],KEYS[1])) 1 a => 1")
-		c.script(increment + "2")
+		framed := c.frames()
+		const increment = "EVAL return(redis.call([[INCR]],KEYS[1])) 1 a => "
+		framed.run(relayed, increment+"mustwait ...") // It must be compiled.
+		framed.run(costly, increment+"changed 1")
+		synctest.Wait()
+		framed.run(relayed, increment+"changed 2")
 
 		synctest.Wait()
 		turn, holder := s.turnstileOf(slot.Of("a")).turn, s.Ledger.Open(fair.ClientID{}, nil)
 		if !turn.TryEnter(holder, turnCost) {
 			t.Fatal("the turn was kept")
 		}
-		c.script(increment + "TOOBIG 0")
+		framed.run(relayed, increment+"mustwait ...")
 		turn.Leave(holder, turnCost, turnCost)
-		c.script(increment + "3")
+		framed.run(relayed, increment+"changed 3")
 	})
 }
 
 func TestALongScriptOnASharedConnectionChangesNothing(t *testing.T) {
 	const source = "redis.call([[INCR]],KEYS[1])while(true)do(tostring)(1)end"
-	start(t, Config{}).dial().script(`
-		SCRIPT LOAD ` + source + ` => ...
-		TUTTI.RELAY 2 100 4 EVAL ` + source + ` 1 a 3 SET {a}2 x => [TOOBIG 0 TRYAGAIN an earlier command...
-		EXISTS a {a}2 => 0`)
+	c := start(t, Config{}).dial()
+	c.script("SCRIPT LOAD " + source + " => ...")
+	c.frames().run(relayed, `
+		EVAL `+source+` 1 a, SET {a}2 x => mustwait ..., unavailable TRYAGAIN an earlier command...
+		EXISTS a {a}2 => answered 0`)
 }
 
 func TestSlowScriptsGetLittleOfASharedConnection(t *testing.T) {

@@ -228,6 +228,9 @@ func (c *conn) pay(q *fair.Queue, cost time.Duration) *wire.Error {
 	if cost == 0 || q.TryEnter(c.budget.account, cost) {
 		return nil
 	}
+	if c.terms.shared {
+		return errCostly
+	}
 	c.breakBatch()
 	if !c.await(q, cost, func() time.Duration { return costlyPatience - c.waited() }) {
 		return errNoTime

@@ -159,8 +159,9 @@ func TestOrdinaryRequestsNeverWaitOrPay(t *testing.T) {
 	f.exhaust(f.resources.processors)
 	c := f.dial()
 	c.script("SET a " + strings.Repeat("v", 2000) + " => OK\nGETRANGE a 0 0 => v\nCAS.SET {a}2 0 x PX 1000 => 2\nSETBIT b 800 1 => 0")
-	c.send("INCR c", "INCR c", "MULTI", "INCR c", "EXEC", "MGET"+strings.Repeat(" c", 100), "TUTTI.SCAN 0", "TUTTI.RELAY 2 100 2 INCR c")
-	c.expect("1", "2", "OK", "QUEUED", "[3]", "[3 3...", "[65536 [...", "4")
+	c.send("INCR c", "INCR c", "MULTI", "INCR c", "EXEC", "MGET"+strings.Repeat(" c", 100), "TUTTI.SCAN 0")
+	c.expect("1", "2", "OK", "QUEUED", "[3]", "[3 3...", "[65536 [...")
+	f.dial().frames().run(relayed, "INCR c => changed 4")
 	c.script("EVAL return(1) 1 c => 1")
 }
 
@@ -227,7 +228,7 @@ func TestAHugeWriteWaitsApartFromSmallerOnes(t *testing.T) {
 
 func TestAHugeWriteThatIsLateDoesNotDelayItsRepeat(t *testing.T) {
 	f := start(t, Config{})
-	c, request := f.dial(), []string{"TUTTI.BY", "abcdef0123456789", "2000", "MSET"}
+	c, request := f.dial().frames(), []string{"MSET"}
 	for i := range 7 {
 		request = append(request, fmt.Sprint("{a}", i), strings.Repeat("v", table.MaxValueBytes))
 	}
@@ -240,8 +241,8 @@ func TestAHugeWriteThatIsLateDoesNotDelayItsRepeat(t *testing.T) {
 			}
 		}
 	})
-	go c.Write(encode(request...))
-	c.expect("TRYAGAIN ...")
+	go c.Write(c.encodeChain(by(2000), strings.Join(request, " ")))
+	c.expectFrom(1, "late ...")
 	if !f.resources.hugeWrites.TryEnter(f.Ledger.Open(fair.ClientID{}, nil), 1) {
 		t.Error("a write that was refused has kept its charge")
 	}
@@ -250,14 +251,16 @@ func TestAHugeWriteThatIsLateDoesNotDelayItsRepeat(t *testing.T) {
 func TestNothingCostlyRunsOnAGatewaysSharedConnection(t *testing.T) {
 	c := start(t, Config{}).dial()
 	c.script("SETRANGE a 100000 x => 100001")
-	c.script(`
-		TUTTI.RELAY 2 100 4 SETBIT a 0 1 3 SET {a}2 x => [TOOBIG 0 TRYAGAIN an earlier command...
-		TUTTI.RELAY 2 100 3 SET {a}3 x 4 SETBIT a 0 1 3 SET {a}2 x => [OK TOOBIG 0 TRYAGAIN an earlier command...
-		TUTTI.RELAY 2 100 4 EVAL return(1) 1 a 3 SET {a}2 x => [TOOBIG 0 TRYAGAIN an earlier command...
-		TUTTI.RELAY 2 100 3 PEXPIRE a 1000 => TOOBIG 0
-		PTTL a => -1
-		EXISTS {a}2 => 0
-		TUTTI.RELAY 2w 100 4 SETBIT a 0 1 => [0 39...`)
+	framed := c.frames()
+	framed.run(relayed, `
+		SETBIT a 0 1, SET {a}2 x => mustwait ..., unavailable TRYAGAIN an earlier command...
+		SET {a}3 x, SETBIT a 0 1, SET {a}2 x => changed OK, mustwait ..., unavailable TRYAGAIN an earlier command...
+		EVAL return(1) 1 a, SET {a}2 x => mustwait ..., unavailable TRYAGAIN an earlier command...
+		PEXPIRE a 1000 => mustwait ...
+		TUTTI.SCAN 0 => mustwait ...
+		PTTL a => answered -1
+		EXISTS {a}2 => answered 0`)
+	framed.run(costly, "SETBIT a 0 1 => changed 0")
 }
 
 // changeAfterEachRead makes the values of two keys, which are always equal, rise whenever the node is read.

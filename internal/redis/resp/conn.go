@@ -14,7 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/tcp"
-	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -47,7 +47,7 @@ type conn struct {
 	chargedAs   fair.ClientID
 	budget      budget
 	replies     replies
-	counters    counters
+	counters    *counters
 	sender      Sender
 	outstanding outstanding
 	card
@@ -60,6 +60,9 @@ type conn struct {
 	// visit is nil exactly while the connection has a role, and has finished its TLS handshake.
 	visit          *visit
 	wrongPasswords int
+
+	// frames is nil unless the connection speaks in frames.
+	frames *framing
 
 	// tunnel is nil unless this client has opened one.
 	tunnel *tunnel
@@ -91,17 +94,15 @@ func (o *outstanding) near(slot int) *atomic.Int32 { return &o[slot%len(o)] }
 // request is the request in hand. It is part of its connection, so that passing it on allocates nothing.
 type request struct {
 	// parsed is nil between requests.
-	parsed  *parsed
-	call    command.Call
-	slot    int
-	op      operation
-	startBy mono.Time
-	// incarnation is that of startBy's clock, or zero if it is not this one.
-	incarnation quorum.Boot
-	terms       terms
-	kind        Kind
-	replyLoan   fair.Loan // for a large reply that was made on the spot
-	queued      bool      // it was submitted, and will be counted when it finishes
+	parsed    *parsed
+	call      command.Call
+	slot      int
+	op        operation
+	startBy   mono.Time
+	terms     terms
+	kind      Kind
+	replyLoan fair.Loan // for a large reply that was made on the spot
+	queued    bool      // it was submitted, and will be counted when it finishes
 	// replyFirst is set if its reply must be sent before the next request runs. During a long wait, a hang-up
 	// may have got stuck behind unread requests, and only a reply brings it to light.
 	replyFirst bool
@@ -123,13 +124,15 @@ type session struct {
 type lasting struct {
 	// greeted is set on a node once TUTTI.HELLO has succeeded, so that the caller is a gateway or a Go client of this cluster.
 	greeted bool
-	signs   signs
+	// wantsFrames is set from TUTTI.FRAMES to the end of its batch.
+	wantsFrames bool
+	signs       signs
 	// refusedWatch is set by a WATCH. Any later transaction may be that of a caller who has overlooked the error.
 	refusedWatch bool
 }
 
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
-	c := &conn{server: s, socket: socket}
+	c := &conn{server: s, socket: socket, counters: new(counters)}
 	c.inbox = inbox{conn: c, input: make([]byte, 0, idleInput)}
 	c.delays.sent = &c.replies
 	c.address = auth.Source(socket.RemoteAddr().String())
@@ -223,6 +226,9 @@ func (c *conn) serve() {
 			}
 			fatal = c.runBatch()
 			c.watchExec()
+			if c.wantsFrames {
+				c.beginFrames()
+			}
 		}
 	}
 	if fatal == nil && c.ahead.overrun != nil {
@@ -232,22 +238,21 @@ func (c *conn) serve() {
 		c.stream.close()
 	}
 	c.subscriptions.endAll(c.executor)
+	if c.frames != nil {
+		c.endFrames()
+	}
 	if fatal == nil && c.tunnel == nil && c.budget.evicted() {
 		fatal = c.counters.blameOperator(c.evictionNotice())
 	}
 	if fatal != nil {
 		c.counters.dropped.Store(true)
 		c.server.Log.Debug("dropping a client", "client", c.socket.RemoteAddr(), "reason", fatal.Text)
-		c.beginBatch()
-		c.fail(fatal)
-		c.endBatch()
+		c.sayLast(fatal)
 	} else if c.greeted && c.tunnel == nil && (c.server.closing.Load() || c.tunnelled.Load()) {
 		// A closed socket looks like a crash. This tells the Go client that the writes which
 		// crossed the close were never read, so that it may send them elsewhere.
 		// A tunnel also ends when the node in the middle shuts down.
-		c.beginBatch()
-		c.out.Error(errGoodbye)
-		c.endBatch()
+		c.sayLast(errGoodbye)
 	}
 	c.awaitReplies(c.replies.settled)
 	c.ahead.release(&c.budget)
@@ -261,6 +266,15 @@ func (c *conn) serve() {
 		c.tunnel.splice()
 	}
 	hangUp(c.socket, c.server.closing.Load())
+}
+
+// sayLast sends the connection's last reply.
+func (c *conn) sayLast(err *wire.Error) {
+	c.beginBatch()
+	if c.fail(err); c.frames != nil {
+		c.frames.status = mux.Goodbye
+	}
+	c.endBatch()
 }
 
 // hangUp closes the socket gently. Closing it with input unread would reset the connection,

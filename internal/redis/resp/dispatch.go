@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -49,7 +48,7 @@ func onStream(run func(*stream, command.Args) *wire.Error) runFunc {
 	return func(c *conn, args command.Args) *wire.Error { return run(c.stream, args) }
 }
 
-type flags uint8
+type flags uint16
 
 const (
 	// public commands need no credentials.
@@ -62,8 +61,8 @@ const (
 	gatewaysOnly
 	// greetless commands concern no key, and a node serves them to callers that have not sent TUTTI.HELLO.
 	greetless
-	// relayable commands may be sent under TUTTI.RELAY, as may all that package command runs.
-	relayable
+	// stateful commands change their connection, and so may not come in a frame.
+	stateful
 	// streamsOnly commands follow TUTTI.STREAM, and no others may.
 	streamsOnly
 	// lua commands run a script.
@@ -87,9 +86,6 @@ func (h *handler) slotOf(call *command.Call) (int, *wire.Error) {
 var (
 	handlers     = make(map[string]*handler)
 	handlerNames []string
-	// These two wrap other commands.
-	byHandler, relayHandler *handler
-
 	watchHandler *handler
 )
 
@@ -107,11 +103,11 @@ func init() {
 		handlers[name] = &handler{Spec: &command.Spec{Name: name, Arity: arity}, run: run, flags: f}
 	}
 	handlers["ping"].flags, handlers["echo"].flags = greetless, greetless
-	add("hello", -1, (*conn).hello, public|greetless)
-	add("auth", -2, (*conn).auth, public|greetless)
-	add("quit", -1, (*conn).quit, public|immediate|greetless)
-	add("reset", 1, (*conn).reset, public|immediate|greetless)
-	add("client", -2, serveClient, greetless)
+	add("hello", -1, (*conn).hello, public|greetless|stateful)
+	add("auth", -2, (*conn).auth, public|greetless|stateful)
+	add("quit", -1, (*conn).quit, public|immediate|greetless|stateful)
+	add("reset", 1, (*conn).reset, public|immediate|greetless|stateful)
+	add("client", -2, serveClient, greetless|stateful)
 	add("acl", -2, serveACL, greetless)
 	add("select", 2, onOutput(selectDatabase), greetless)
 	add("readonly", 1, (*conn).readOnly, gatewaysOnly)
@@ -131,10 +127,10 @@ func init() {
 	add("flushdb", -1, onGateway((*forwarder).flushAll), gatewaysOnly)
 	add("script", -2, (*conn).script, 0)
 
-	add("multi", 1, (*conn).begin, immediate)
-	add("exec", 1, (*conn).exec, immediate)
-	add("discard", 1, (*conn).discard, immediate)
-	add("watch", -2, (*conn).refuseWatch, immediate)
+	add("multi", 1, (*conn).begin, immediate|stateful)
+	add("exec", 1, (*conn).exec, immediate|stateful)
+	add("discard", 1, (*conn).discard, immediate|stateful)
+	add("watch", -2, (*conn).refuseWatch, immediate|stateful)
 	watchHandler = handlers["watch"]
 	watchHandler.Keys = command.Keys{First: 1, Last: -1, Step: 1}
 
@@ -144,7 +140,7 @@ func init() {
 	add("unsubscribe", -1, (*conn).unsubscribe, gatewaysOnly)
 	add("punsubscribe", -1, (*conn).unsubscribeFromNothing, gatewaysOnly)
 	add("sunsubscribe", -1, (*conn).unsubscribeFromNothing, gatewaysOnly)
-	add("tutti.stream", 2, onNode((*local).openStream), nodesOnly)
+	add("tutti.stream", 2, onNode((*local).openStream), nodesOnly|stateful)
 	add("tutti.watch", -2, onStream((*stream).watchEnsembles), nodesOnly|streamsOnly)
 	add("tutti.await", -4, onStream((*stream).await), nodesOnly|streamsOnly)
 	handlers["tutti.await"].Keys = handlers["cas.wait"].Keys
@@ -153,26 +149,23 @@ func init() {
 	add("tutti.token", 2, onStream((*stream).setToken), nodesOnly|streamsOnly)
 
 	add("tutti.clock", 1, onNode((*local).clock), nodesOnly)
-	add("tutti.hello", -4, onNode((*local).greet), nodesOnly|public|greetless)
-	add("tutti.replay", 1, onNode((*local).replay), nodesOnly)
-	add("tutti.by", -4, (*conn).by, nodesOnly|immediate)
-	add("tutti.again", -3, onNode((*local).again), nodesOnly)
+	add("tutti.hello", -4, onNode((*local).greet), nodesOnly|public|greetless|stateful)
+	add("tutti.replay", 1, onNode((*local).replay), nodesOnly|stateful)
+	add("tutti.frames", 1, onNode((*local).askForFrames), nodesOnly|stateful)
 	add("tutti.map", -1, onServer((*Server).tellMap), nodesOnly)
 	add("tutti.peers", 2, onServer((*Server).peers), nodesOnly)
 	add("tutti.crowd", 1, onServer((*Server).tellCrowd), nodesOnly)
-	add("tutti.group", 2, onNode((*local).joinGroup), nodesOnly)
+	add("tutti.group", 2, onNode((*local).joinGroup), nodesOnly|stateful)
 	add("tutti.role", 1, tellRole, nodesOnly)
-	add("tutti.relay", -5, onNode((*local).relay), nodesOnly)
-	add("tutti.exec", -3, onNode((*local).execRelayed), nodesOnly|relayable)
-	add("tutti.count", 2, onNode((*local).countEnsemble), nodesOnly|relayable)
-	add("tutti.scan", -2, onNode((*local).scanEnsemble), nodesOnly|relayable)
-	add("tutti.flush", 2, onNode(flushPage), nodesOnly|relayable)
+	add("tutti.exec", -3, onNode((*local).execRelayed), nodesOnly)
+	add("tutti.count", 2, onNode((*local).countEnsemble), nodesOnly)
+	add("tutti.scan", -2, onNode((*local).scanEnsemble), nodesOnly)
+	add("tutti.flush", 2, onNode(flushPage), nodesOnly)
 	for _, name := range []string{"flushall", "flushdb", "tutti.flush"} {
 		handlers[name].Writes = true
 	}
-	add("tutti.tunnel", 2, onNode((*local).openTunnel), nodesOnly)
-	add("tutti.tunnelled", 1, onNode((*local).markTunnelled), nodesOnly|public|greetless)
-	byHandler, relayHandler = handlers["tutti.by"], handlers["tutti.relay"]
+	add("tutti.tunnel", 2, onNode((*local).openTunnel), nodesOnly|stateful)
+	add("tutti.tunnelled", 1, onNode((*local).markTunnelled), nodesOnly|public|greetless|stateful)
 	handlerNames = slices.Sorted(maps.Keys(handlers))
 	for _, name := range handlerNames {
 		register(handlers[name])
@@ -189,7 +182,7 @@ func (c *conn) handle(a *lookahead, p *parsed) {
 	if p.lookup != nil && c.local.answerLookup(a, p) {
 		return
 	}
-	c.parsed, c.startBy = p, 0
+	c.parsed = p
 	caching := c.caching
 	c.answer(p.args)
 	c.parsed = nil
@@ -198,15 +191,15 @@ func (c *conn) handle(a *lookahead, p *parsed) {
 	}
 }
 
-// answer answers or submits one command: a request, or one of those in a TUTTI.RELAY.
+// answer answers or submits one command.
 func (c *conn) answer(args command.Args) {
 	if c.budget.member.Step() {
 		c.takeTurn(shortLine)
 	}
 	c.kind, c.queued = Other, false
 	if err := c.dispatch(args); err != nil {
-		if err.Verdict() == wire.Passing || err == errCostly {
-			c.terms.refuse()
+		if err.Verdict() == wire.Passing {
+			c.terms.Break()
 		}
 		c.fail(err)
 	}
@@ -217,12 +210,11 @@ func (c *conn) answer(args command.Args) {
 
 func (c *conn) dispatch(args command.Args) *wire.Error {
 	h := lookup(args[0])
-	if h != byHandler && (h == nil || h.flags&lua == 0) {
+	if h == nil || h.flags&lua == 0 {
 		c.keptTurn.release()
 	}
 	slot, err := c.check(h, args)
 	c.slot = slot
-	relayed := c.terms.replyLimit > 0
 	switch {
 	case err != nil:
 		if !c.server.isNode() && err.Code == wire.CrossSlot && h.MaySpan() && !c.inMulti() {
@@ -232,8 +224,6 @@ func (c *conn) dispatch(args command.Args) *wire.Error {
 			c.multi.fail()
 		}
 		return err
-	case relayed && h.run != nil && h.flags&relayable == 0:
-		return errRelayed
 	case c.inMulti() && h.flags&immediate == 0:
 		return c.queue(h, slot)
 	case h.run != nil:
@@ -253,12 +243,14 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 		return 0, errOldCaller
 	case h == nil:
 		// A web page can make a browser send HTTP here, with commands in the body.
-		c.quitting = wire.Is(args[0], "post") || wire.Is(args[0], "host:")
+		c.quitting = c.frames == nil && (wire.Is(args[0], "post") || wire.Is(args[0], "host:"))
 		return 0, command.ErrUnknown(args)
 	case c.local != nil && (h.flags&gatewaysOnly != 0 || !c.greeted && h.flags&greetless == 0) && !(c.signs.ioredis && h.Name == "cluster"):
 		return 0, errNotGateway
 	case c.signs.ioredisCluster && h.flags&greetless == 0 && h.Name != "cluster":
 		return 0, errIoredisCluster
+	case c.frames != nil && h.flags&stateful != 0:
+		return 0, errStateful
 	case h == watchHandler:
 		return 0, c.refuseWatch(args) // No other refusal may come first, since only this one stops the transaction.
 	case !h.Accepts(len(args)):
@@ -287,35 +279,10 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 	return h.slotOf(&c.call)
 }
 
+// clock serves TUTTI.CLOCK. A connection ends with its node's process, so all its readings are of one clock.
 func (l *local) clock(command.Args) *wire.Error {
-	c := l.conn
-	c.out.Array(2)
-	c.out.Text(c.server.clockID)
-	c.out.Int(int64(c.server.Backend.Now()))
+	l.conn.out.Int(int64(l.conn.server.Backend.Now()))
 	return nil
-}
-
-// by serves TUTTI.BY clock deadline command, which runs a command that must not write after a
-// deadline on the named clock.
-func (c *conn) by(args command.Args) *wire.Error {
-	var err *wire.Error
-	switch deadline, ok := wire.ParseInt(args[2]); {
-	case !ok || deadline <= 0:
-		err = command.ErrInteger
-	case c.startBy != 0 || c.inMulti() && !wire.Is(args[3], "exec"):
-		err = wire.Errorf(wire.Err, "TUTTI.BY cannot be nested or queued; in a transaction, put it before EXEC")
-	default:
-		c.startBy = mono.Time(deadline)
-		c.incarnation = 0
-		if string(args[1]) == c.server.clockID {
-			c.incarnation = c.server.Backend.Incarnation()
-		}
-		return c.dispatch(args[3:])
-	}
-	if c.inMulti() {
-		c.multi.fail()
-	}
-	return err
 }
 
 func errSubcommand(args command.Args) *wire.Error {

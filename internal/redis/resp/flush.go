@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -24,7 +25,7 @@ type flush uint64
 
 // run returns the place in the ensemble at which to go on, or zero at its end.
 func (f flush) run(tx *kv.Txn) (next int) {
-	next, _ = tx.Scan(int(f%wire.ScanPlaces), keysPerFlush, func(e table.Entry) { tx.On(kv.Conditional).Delete(e.Key) })
+	next, _ = tx.Scan(int(f%mux.ScanPlaces), keysPerFlush, func(e table.Entry) { tx.On(kv.Conditional).Delete(e.Key) })
 	_ = tx.TakeRefusal() // Saved replies stay, and so does a pool until its claims have gone.
 	return next
 }
@@ -71,7 +72,7 @@ func FlushCluster(ensembles int, step FlushStep) *wire.Error {
 func (step FlushStep) pass(ensembles []int) *wire.Error {
 	var cursors []uint64
 	for _, ensemble := range ensembles {
-		cursors = append(cursors, uint64(ensemble)*wire.ScanPlaces)
+		cursors = append(cursors, uint64(ensemble)*mux.ScanPlaces)
 	}
 	for len(cursors) > 0 {
 		places, err := step(cursors)
@@ -92,7 +93,7 @@ func (step FlushStep) pass(ensembles []int) *wire.Error {
 // flushPage serves TUTTI.FLUSH cursor, which is one step of a gateway's FLUSHALL.
 func flushPage(l *local, args command.Args) *wire.Error {
 	cursor, parseErr := strconv.ParseUint(string(args[1]), 10, 64)
-	ensemble, ensembles, err := l.server.namedEnsemble(cursor / wire.ScanPlaces)
+	ensemble, ensembles, err := l.server.namedEnsemble(cursor / mux.ScanPlaces)
 	switch {
 	case !l.server.Dev:
 		return errNoFlush

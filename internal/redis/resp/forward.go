@@ -15,6 +15,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -82,9 +83,8 @@ type Forwarded struct {
 	// Scripted is set if it has a script, whose cost cannot be told beforehand.
 	Scripted bool
 	Doubt    admission.RetryState
-	// Encoded is the command as TUTTI.RELAY takes it, in Args bulk strings.
+	// Encoded is the command as the body of a frame.
 	Encoded []byte
-	Args    int
 	// ReplyLimit is the longest reply for which there is room. Reserve raises it.
 	ReplyLimit int
 	// Received is when the command was read from its socket, or would have been without pacing. Arrived is later if it then had to wait
@@ -94,6 +94,8 @@ type Forwarded struct {
 	Uses   admission.Footprint
 	Ticket *admission.Ticket
 
+	// args counts those in Encoded.
+	args int
 	// reserved is the part of its cost that is for its reply.
 	reserved int
 	// onTurn, unless nil, is started once all earlier replies have been sent. It belongs to replies.
@@ -122,7 +124,7 @@ func newForwarded() *Forwarded {
 	}
 	prefetch.Value(f)
 	f.Encoded, f.Uses = f.usualEncoding[:0], f.usualUses[:0]
-	f.Args, f.Writes, f.Scripted = 0, false, false
+	f.args, f.Writes, f.Scripted = 0, false, false
 	f.request.reply.Use(f.usualReply[:])
 	return f
 }
@@ -352,9 +354,7 @@ func (f *Forwarded) describe(j job, resp3 bool) {
 	}
 }
 
-func (f *Forwarded) tooLarge() bool {
-	return f.Args > wire.WrappedLimits.Args || len(f.Encoded) > wire.WrappedLimits.Bytes
-}
+func (f *Forwarded) tooLarge() bool { return len(f.Encoded) > mux.MaxRequest || f.args > mux.MaxArgs }
 
 func (f *Forwarded) addCommand(args command.Args) {
 	if len(args) > freeArgs {
@@ -363,17 +363,7 @@ func (f *Forwarded) addCommand(args command.Args) {
 		call := command.Call{Args: args}
 		f.Encoded = slices.Grow(f.Encoded, call.Bytes()+usualFraming*len(args))
 	}
-	f.Encoded = appendCommand(f.Encoded, args)
-	f.Args += 1 + len(args)
-}
-
-// appendCommand encodes a command as TUTTI.RELAY takes it.
-func appendCommand(encoded []byte, args command.Args) []byte {
-	encoded = wire.AppendBulkInt(encoded, len(args))
-	for _, arg := range args {
-		encoded = wire.AppendBulk(encoded, arg)
-	}
-	return encoded
+	f.Encoded, f.args = wire.AppendCommand(f.Encoded, args), len(args)
 }
 
 func (f *Forwarded) addTransaction(t *transaction) {

@@ -5,6 +5,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -69,10 +70,10 @@ func chooseProtocol(from, to []byte) (int, *wire.Error) {
 	if !isOldest || !isNewest {
 		return 0, command.ErrInteger
 	}
-	chosen := min(newest, wire.NewestProtocol)
-	if chosen < max(oldest, wire.OldestProtocol) {
+	chosen := min(newest, mux.NewestProtocol)
+	if chosen < max(oldest, mux.OldestProtocol) {
 		return 0, wire.Errorf(wire.ClusterDown, "wrong release: this node speaks protocols %d to %d, and its caller %d to %d, so upgrade the older one",
-			wire.OldestProtocol, wire.NewestProtocol, oldest, newest)
+			mux.OldestProtocol, mux.NewestProtocol, oldest, newest)
 	}
 	return int(chosen), nil
 }

@@ -17,9 +17,9 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
-	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // watchedNode is a fakeNode that can tell of changes to the ensemble of the key a, if they are made by put.
@@ -102,7 +102,7 @@ func appetites() []appetite {
 		}},
 		{name: "a script's reply", request: always(encode("EVAL", "return ('x'):rep(1e6)", "1", "a")), times: 4},
 		{name: "descriptions", request: always(encode("COMMAND"), encode("INFO"), encode("TUTTI.MAP")), times: 20},
-		{name: "scans", request: always(encode("TUTTI.SCAN", fmt.Sprint(watchedEnsemble*wire.ScanPlaces), "COUNT", "1000"), encode("TUTTI.COUNT", "0")), times: 20},
+		{name: "scans", request: always(encode("TUTTI.SCAN", fmt.Sprint(watchedEnsemble*mux.ScanPlaces), "COUNT", "1000"), encode("TUTTI.COUNT", "0")), times: 20},
 		{name: "a wait", atGateway: true, request: always(encode(append([]string{"CAS.WAIT", "1000000"}, slices.Repeat([]string{longKey, "0"}, 1000)...)...))},
 		{name: "a snapshot", request: always(stream("{a}large"))},
 		{name: "a snapshot of keys that are then replaced", request: always(stream("{a}small")), meanwhile: overwrite},

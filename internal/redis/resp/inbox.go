@@ -151,6 +151,10 @@ func (in *inbox) readRest(n int) (_ int, closed bool) {
 // Closing the connection would make stock clients send again the writes that came before it.
 func (in *inbox) refuseUnread(err *wire.Error) {
 	c := in.conn
+	if c.frames != nil {
+		c.frames.refusal = err
+		return
+	}
 	args, abandoned := in.parser.Abandon(in.input, memberLimits)
 	if !abandoned {
 		c.evict()

@@ -84,12 +84,13 @@ func TestTheSlowLogHasKeysButNoValues(t *testing.T) {
 func TestSamplesNameTagsAndClients(t *testing.T) {
 	f, root, bob, _ := startWithOperator(t)
 	bob.ask("CLIENT SETNAME till", "OK")
+	gateway := root.frames()
 	f.TakeHottest(0)
 	f.dial().ask("GET {stranger}", "NOAUTH...")
 	bob.script("GET {a}1 => nil\nSET x{a}2 1 => OK\nGET {a}3 => nil\nhunter2 => ERR...")
 	bob.Write(encode("GET", "\u202e"+strings.Repeat("k", 200)))
 	bob.reply()
-	root.ask("TUTTI.RELAY 2 1000 2 GET {a}1 2 GET {a}3", "[nil nil]")
+	gateway.run(relayed, "GET {a}1, GET {a}3 => answered nil, answered nil")
 	h := f.TakeHottest(9)
 	if len(h.Tags) != 2 || h.Tags[0].Of != "{a}" || h.Tags[0].Requests != 5 || h.Tags[0].Writes != 1 || h.Tags[1].Of != `\u202e`+strings.Repeat("k", 93)+"..." {
 		t.Errorf("the tags are %+v", h.Tags)

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -26,8 +27,9 @@ type lookahead struct {
 // parsed is a request, with what can be known of it without its connection's state.
 type parsed struct {
 	args command.Args
-	// call is the command inside any TUTTI.BY, or the first inside a TUTTI.RELAY. Its Spec is nil unless that
-	// exists, and accepts its arguments. Otherwise slot and refusal are what handler.slotOf returns.
+	// frame is zero unless it came in one. Then args is nil if it is not to be run, and refusal says why.
+	frame mux.Request
+	// call has a Spec if the command exists, and accepts its arguments. Then slot and refusal are what handler.slotOf returns.
 	call    command.Call
 	slot    int
 	refusal *wire.Error
@@ -36,38 +38,22 @@ type parsed struct {
 	lookup *table.Lookup
 	// alone is set if call is all that the request runs, and is one of package command's.
 	alone bool
-	// listing is that of call, or zero unless the call's reply is all of the request's. That reply is free up to a
-	// length of replyRoom. If it is relayed, then resp3 says in which protocol.
-	listing        command.Listing
-	relayed, resp3 bool
-	replyRoom      int
+	// listing is that of call, or zero if the request must take the ordinary path.
+	listing command.Listing
 	// weight is how many requests it stands for, if it has been sampled.
 	weight int32
 }
 
 // resolve fills in all but the hints and the lookup.
 func (p *parsed) resolve(args command.Args) {
-	p.args, p.replyRoom = args, freeReadBytes
-	h, alone, bare := lookup(args[0]), true, true
-	if h == byHandler && len(args) > 3 {
-		args, h, bare = args[3:], lookup(args[3]), false
-	}
-	if h == relayHandler && len(args) > 4 {
-		limit, _ := wire.ParseInt(args[2])
-		n, _ := wire.ParseInt(args[3])
-		p.relayed, p.resp3, p.replyRoom = true, string(args[1]) == "3", int(min(limit, freeReadBytes))
-		alone, bare = n == int64(len(args)-4), bare && (p.resp3 || string(args[1]) == "2")
-		args, h = args[4:4+min(max(n, 0), int64(len(args)-4))], lookup(args[4])
-	}
+	p.args = args
+	h := lookup(args[0])
 	if h == nil || !h.Accepts(len(args)) {
 		return
 	}
 	p.call.Spec, p.call.Args = h.Spec, args
 	p.slot, p.refusal = h.slotOf(&p.call)
-	p.alone = alone && h.run == nil && !p.call.HasScript()
-	if alone && bare {
-		p.listing = h.listing
-	}
+	p.alone, p.listing = h.run == nil && !p.call.HasScript(), h.listing
 }
 
 func (p *parsed) hasKeys() bool {
@@ -103,10 +89,28 @@ func (a *lookahead) reset() {
 	*a = lookahead{requests: a.requests[:0], args: a.args[:0], hints: a.hints[:0], lookups: a.lookups[:0], sought: a.sought[:0]}
 }
 
-// add resolves a request in the next place, which reset has cleared.
-func (a *lookahead) add(args command.Args) {
+// next returns the next place, which reset has cleared.
+func (a *lookahead) next() *parsed {
 	a.requests = a.requests[:len(a.requests)+1]
-	a.requests[len(a.requests)-1].resolve(args)
+	return &a.requests[len(a.requests)-1]
+}
+
+// dropLast undoes next.
+func (a *lookahead) dropLast() {
+	last := len(a.requests) - 1
+	a.requests[last], a.requests = parsed{}, a.requests[:last]
+}
+
+// keep resolves a request whose arguments the parser has just given, and reports whether there is room for another.
+func (c *conn) keep(a *lookahead, p *parsed, args command.Args) (room bool) {
+	if len(args) > cap(a.args)-len(a.args) {
+		p.resolve(args) // which last until the next Parse
+		c.budget.memory.Owe(c.budget.account, &c.argsLoan, max(argBytes*cap(args)-allowance, 0))
+		return false
+	}
+	a.args = append(a.args, args...)
+	p.resolve(slices.Clip(a.args[len(a.args)-len(args):]))
+	return true
 }
 
 func (a *lookahead) free() {
@@ -117,6 +121,19 @@ func (a *lookahead) free() {
 // parseAhead fills a with the requests that come before any error, and returns their size.
 func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error) {
 	a.reset()
+	if c.frames != nil {
+		size, err = c.parseFrames(a, input)
+	} else {
+		size, err = c.parseCommands(a, input)
+	}
+	if len(a.requests) > 0 {
+		c.card.sampling.pass(c, a.requests)
+		c.executor.prepare(a)
+	}
+	return size, err
+}
+
+func (c *conn) parseCommands(a *lookahead, input []byte) (size int, err *wire.Error) {
 	limits, most := memberLimits, aheadRequests
 	if c.role == auth.None {
 		limits, most = strangerLimits, 1 // It may be AUTH, which changes the limits.
@@ -129,18 +146,9 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 		}
 		size += n
 		c.activity.completed = true
-		if len(args) > cap(a.args)-len(a.args) {
-			a.add(args) // which last until the next Parse
-			c.budget.memory.Owe(c.budget.account, &c.argsLoan, max(argBytes*cap(args)-allowance, 0))
+		if len(args) > 0 && !c.keep(a, a.next(), args) {
 			break
-		} else if len(args) > 0 {
-			a.args = append(a.args, args...)
-			a.add(slices.Clip(a.args[len(a.args)-len(args):]))
 		}
-	}
-	if len(a.requests) > 0 {
-		c.card.sampling.pass(c, a.requests)
-		c.executor.prepare(a)
 	}
 	return size, err
 }

@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"cmp"
+
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -35,7 +37,7 @@ func (l *local) prepare(a *lookahead) {
 	backend := c.server.Backend
 	cluster := backend.Meta().Cluster
 	hasher := table.NewHasher(cluster.Secret)
-	// The requests of one slot take effect in order, so no lookup may follow one that has yet to run.
+	// Requests of one slot may have to take effect in order, so no lookup follows one that has yet to run.
 	var awaited slotSet
 	for _, req := range l.unsent {
 		awaited.add(req.Slot)
@@ -43,7 +45,7 @@ func (l *local) prepare(a *lookahead) {
 	plainSoFar := l.readsPlainly()
 	for i := range a.requests {
 		p := &a.requests[i]
-		plainSoFar = plainSoFar && p.plain()
+		plainSoFar = plainSoFar && (p.plain() || c.frames != nil)
 		if !p.hasKeys() {
 			continue
 		}
@@ -95,13 +97,11 @@ func (l *local) answerLookup(a *lookahead, p *parsed) bool {
 	for i := range p.lookup.Keys {
 		bytes += len(p.lookup.Keys[i].Value)
 	}
-	if !p.lookup.Done || a.outdated.has(p.slot) || bytes+framingPerKey*len(p.lookup.Keys) > p.replyRoom {
+	if !p.lookup.Done || a.outdated.has(p.slot) || bytes+framingPerKey*len(p.lookup.Keys) > min(int(cmp.Or(p.frame.ReplyLimit, freeReadBytes)), freeReadBytes) {
 		a.outdated.add(p.slot)
 		return false
 	}
-	c.out.RESP3 = p.relayed && p.resp3 || !p.relayed && c.resp3
 	p.listing.Write(c.out, p.lookup.Keys)
-	c.out.RESP3 = c.resp3
 	c.answered[Read]++
 	return true
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -20,16 +21,18 @@ func TestPlainReadsNeedNoTransaction(t *testing.T) {
 		GET {a}1 => x
 		MGET {a}1 {a}2 => [x nil]
 		CAS.GET {a}2 {a}1 => [[nil 0] [x 1]]
-		TUTTI.RELAY 3 4096 2 GET {a}2 => null
-		TUTTI.RELAY 2 4096 2 GET {a}1 => x
 		GET {a}2 => nil`)
+	framed := c.frames()
+	framed.run(mux.Request{Flags: mux.Relayed | mux.RESP3, ReplyLimit: 4096}, "GET {a}2 => answered null")
+	framed.run(relayed, "GET {a}1 => answered x")
 	if reads := f.Stats().Commands[Read].Count(); reads != 6 {
 		t.Errorf("%d reads were counted", reads)
 	}
 }
 
 func TestARelayedLookupKeepsToItsRoom(t *testing.T) {
-	start(t, Config{}).dial().script("SET a " + strings.Repeat("x", 200) + " => OK\nTUTTI.RELAY 2 207 2 GET a => TOOBIG 208")
+	c := start(t, Config{}).dial().frames()
+	c.run(mux.Request{Flags: mux.Relayed, ReplyLimit: 207}, "SET a "+strings.Repeat("x", 200)+" => changed OK\nGET a => toobig TOOBIG 208")
 }
 
 func TestAReadFollowsAnEarlierWriteOfItsPipelineAtAnyDistance(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // This file is a gateway's short path for the reads of a pipeline. A Forwarded is a kilobyte, which is cold by the time its
@@ -15,9 +16,9 @@ import (
 // Pipelined is a small read on its way through a gateway. It must be ended by one call of Reply or Separate,
 // on any goroutine, and not be used afterwards. Its exported fields are as in Forwarded.
 type Pipelined struct {
-	Encoded                []byte
-	Slot, Args, ReplyLimit int
-	RESP3                  bool
+	Encoded          []byte
+	Slot, ReplyLimit int
+	RESP3            bool
 	// Uses lasts only until Bundle returns.
 	Uses admission.Footprint
 
@@ -75,9 +76,9 @@ func (g *forwarder) batchRead(j job) (taken, room bool) {
 		b = spareReadBatches.Get().(*readBatch)
 		b.received, b.arrived = g.received, g.arrival()
 	}
-	encoded := appendCommand(b.encoded, call.Args)
+	encoded := wire.AppendCommand(b.encoded, call.Args)
 	read := &b.room[len(b.reads)]
-	read.Encoded, read.Args = encoded[len(b.encoded):], 1+len(call.Args)
+	read.Encoded = encoded[len(b.encoded):]
 	read.Slot, read.ReplyLimit, read.RESP3 = j.slot, smallReply+j.cost, c.resp3
 	read.audience, read.spec, read.batch = c.audienceFor(call), call.Spec, b
 	read.cost, read.reserved, read.to = int32(j.cost+pipelinedBytes), 0, 0
@@ -197,7 +198,7 @@ func (b *readBatch) commandFor(p *Pipelined) *Forwarded {
 		last, cost := b.place, 0
 		for i := range rest {
 			read, f := &rest[i], newForwarded()
-			f.Slot, f.RESP3, f.Args, f.ReplyLimit = read.Slot, read.RESP3, read.Args, read.ReplyLimit
+			f.Slot, f.RESP3, f.ReplyLimit = read.Slot, read.RESP3, read.ReplyLimit
 			f.Encoded = append(f.Encoded, read.Encoded...)
 			f.Received, f.Arrived = b.received, b.arrived
 			f.reserved = int(read.reserved)

@@ -33,7 +33,7 @@ func freeOutput(out *wire.Output) {
 
 // replies keeps a connection's replies in the order of its requests, and sends each as soon
 // as all before it are known. The order is: ready, then for each submitted request its own
-// reply and the replies that follow it.
+// reply and the replies that follow it. With anyOrder, a request gets its place only once it has finished.
 //
 // The backend takes mu while it holds its own locks, so nothing calls the backend or the
 // socket with mu held.
@@ -43,6 +43,10 @@ type replies struct {
 	sendLater errand
 	// gathers is set if replies that finish close together should wait a moment for each other.
 	gathers bool
+	// anyOrder is set if the connection speaks in frames.
+	anyOrder bool
+	// outlet is the replies that has the socket: this one, or for a worker that of its connection.
+	outlet *replies
 
 	mu          sync.Mutex
 	drained     sync.Cond
@@ -52,9 +56,12 @@ type replies struct {
 	loan        fair.Loan
 	sending     bool // some goroutine has the job of sending
 	broken      bool // the socket has failed, and replies are discarded
+	unfinished  int  // counts the submitted requests that have no place yet
 	anyFinished bool // since the last call of pacedByCluster
 
-	deadlineSet time.Time // belongs to the goroutine that is sending
+	// socketMu is held while whole replies are written, and covers deadlineSet.
+	socketMu    sync.Mutex
+	deadlineSet time.Time
 	// sentAt is the time.Duration since the server's start at which a reply was last sent.
 	sentAt  atomic.Int64
 	writing atomic.Bool
@@ -67,7 +74,7 @@ func (r *replies) lastSent() time.Time {
 }
 
 func (r *replies) init(c *conn) {
-	r.conn, r.drained.L = c, &r.mu
+	r.conn, r.outlet, r.drained.L = c, r, &r.mu
 	r.sendLater.do = func() {
 		if r.gathers && r.awaitsMore() {
 			// A gateway's replies come from several nodes. Those that have arrived can share a packet.
@@ -91,7 +98,7 @@ func (r *replies) awaitsMore() bool {
 func (r *replies) pacedByCluster() (paced, borrowing bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	waiting := r.first != nil && !r.first.done
+	waiting := r.first != nil && !r.first.done || r.unfinished > 0 && !r.sending
 	paced = waiting || r.anyFinished
 	r.anyFinished = false
 	return paced, r.loan > 0
@@ -115,13 +122,11 @@ func (r *replies) blockedFor() time.Duration {
 func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.add(out)
-	if r.last == nil {
-		r.first = s
+	if r.add(out); r.anyOrder {
+		r.unfinished++
 	} else {
-		r.last.next = s
+		r.link(s)
 	}
-	r.last = s
 	if f := s.forwarded; f != nil && !f.Writes {
 		room := r.reserveForRead()
 		f.reserved += room
@@ -129,6 +134,22 @@ func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
 	}
 	r.backlog += s.cost
 	return r.hasRoom()
+}
+
+func (r *replies) link(s *submitted) {
+	if r.last == nil {
+		r.first = s
+	} else {
+		r.last.next = s
+	}
+	r.last = s
+}
+
+// awaits reports whether at least so many requests have no place yet.
+func (r *replies) awaits(requests int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.unfinished >= requests
 }
 
 // reserveForRead returns the room that a gateway sets aside for the reply to the next read. It is called with mu held.
@@ -154,6 +175,10 @@ func (r *replies) finished(s *submitted) {
 	defer r.mu.Unlock()
 	s.done = true
 	r.anyFinished = true
+	if r.anyOrder {
+		r.unfinished--
+		r.link(s)
+	}
 	if s.forwarded != nil && s.replyLoan == 0 {
 		r.addCost(s, max(s.reply.Len()-usualBytes, 0)-s.forwarded.reserved)
 	}
@@ -304,7 +329,6 @@ func (r *replies) send() {
 			borrowed += s.replyLoan
 			s.deliver(out, now)
 		}
-		r.allowTime(now)
 		if out.Len() > 0 {
 			r.sentAt.Store(int64(now.Sub(r.conn.server.started)))
 		}
@@ -312,10 +336,7 @@ func (r *replies) send() {
 		if out.Len() > 2*batchOutput {
 			stalled = time.AfterFunc(stalledAfter, r.chargeStalled)
 		}
-		r.tookAt.Store(int64(now.Sub(r.conn.server.started)))
-		r.writing.Store(true)
-		broken = broken || out.Send(r) != nil
-		r.writing.Store(false)
+		broken = broken || r.outlet.transmit(out, now) != nil
 		if stalled != nil {
 			stalled.Stop()
 		}
@@ -331,6 +352,20 @@ func (r *replies) send() {
 	}
 	r.sending = false
 	r.offerTurn()
+}
+
+// transmit writes some whole replies to the socket.
+func (r *replies) transmit(out *wire.Output, now time.Time) error {
+	r.socketMu.Lock()
+	defer r.socketMu.Unlock()
+	r.allowTime(now)
+	since := int64(now.Sub(r.conn.server.started))
+	if r.tookAt.Store(since); out.Len() > 0 {
+		r.sentAt.Store(since)
+	}
+	r.writing.Store(true)
+	defer r.writing.Store(false)
+	return out.Send(r)
 }
 
 // takeFinished unlinks the finished requests at the head of the line.

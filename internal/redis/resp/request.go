@@ -51,7 +51,7 @@ var errLongReply = wire.Errorf(wire.Err, "the reply would exceed %d bytes, so no
 // result is an error, and the body's changes must be dropped.
 func (o *operation) exec(tx *kv.Txn) bool {
 	o.out.Rewind(o.start)
-	if o.terms.wouldOvertake() {
+	if o.terms.IsBroken() {
 		o.err = errEarlierFirst
 		return false
 	}
@@ -75,15 +75,15 @@ func (o *operation) exec(tx *kv.Txn) bool {
 		o.err = errLongReply
 	case o.terms.replyLimit > 0 && copied+shared > o.terms.replyLimit:
 		o.err = wire.Errorf(wire.TooBig, "%d", copied+shared)
-		o.terms.refuse()
+		o.terms.Break()
 	case o.toll.short():
 		o.err = errCostly
 		if o.terms.shared {
-			o.terms.refuse()
+			o.terms.Break()
 		}
 	case !o.budget.cover(o.loan, weight):
 		o.err = errNoBuffer
-		o.terms.refuse()
+		o.terms.Break()
 	default:
 		return true
 	}
@@ -146,7 +146,7 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 		}
 		c.op.terms = terms{}
 	}
-	l.tx.MayPass = c.outstanding.near(slot).Load() == 0
+	l.tx.MayPass = c.frames != nil && !c.terms.Follows() || c.outstanding.near(slot).Load() == 0
 	done = l.read(slot)
 	if c.op.toll.short() && !c.terms.shared {
 		done, err = l.tryPaying(slot)
@@ -207,8 +207,7 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	s = l.warming.take(len(l.unsent) > 0)
 	s.fill(c, j)
 	s.Pass = l.tx.Pass
-	// The connection is shared, and all that follows a reply would wait with it.
-	s.Pass.Waits, s.Pass.OnlyReads = false, c.role < auth.Write
+	s.Pass.Waits, s.Pass.OnlyReads = c.terms.waits, c.role < auth.Write
 	identify(&s.Pass, c.chargedAs)
 	s.op.plenty = c.server.plenty.hintFor(j.body)
 	s.cost += l.likelyReply
@@ -242,7 +241,7 @@ var failures = [...]*wire.Error{
 	kv.NoQuorum:   wire.Errorf(wire.ClusterDown, "too few of the slot's peers can be reached; see tutti status"),
 	kv.Full:       wire.Errorf(wire.OutOfMemory, "the node is out of memory or disk space; reads and deletes still work"),
 	kv.TooLarge:   wire.Errorf(wire.Err, "one write may hold at most %d bytes", table.MaxWriteBytes),
-	kv.Undecided:  wire.Errorf(wire.TryAgain, wire.Undecided),
+	kv.Undecided:  wire.Errorf(wire.TryAgain, "undecided: a request across slots has one of the keys, or is waiting for it"),
 	kv.OverBudget: wire.Errorf(wire.OutOfMemory, "this client's share of the room for saved replies is used up; try again when some have ended, and give a shorter KEEP"),
 	kv.Closed:     errClosed,
 	kv.Renamed:    errRenamed,

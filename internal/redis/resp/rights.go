@@ -56,7 +56,7 @@ var keyless = map[string][]string{
 	"hello": nil, "auth": nil, "quit": nil, "reset": nil, "select": nil, "readonly": nil, "readwrite": nil, "asking": nil,
 	"ping": nil, "echo": nil, "time": nil, "role": nil, "command": nil, "info": nil,
 	"multi": nil, "exec": nil, "discard": nil, "unwatch": nil, "unsubscribe": nil, "punsubscribe": nil, "sunsubscribe": nil,
-	"tutti.clock": nil, "tutti.hello": nil, "tutti.crowd": nil, "tutti.group": nil, "tutti.map": nil, "tutti.peers": nil, "tutti.role": nil,
+	"tutti.clock": nil, "tutti.hello": nil, "tutti.crowd": nil, "tutti.frames": nil, "tutti.group": nil, "tutti.map": nil, "tutti.peers": nil, "tutti.role": nil,
 	"tutti.stream": nil, "tutti.cancel": nil, "tutti.positions": nil, "tutti.token": nil,
 	"acl":     {"whoami"},
 	"config":  {"get"},
@@ -64,7 +64,7 @@ var keyless = map[string][]string{
 	"client":  {"id", "setname", "getname", "info", "setinfo", "no-evict", "no-touch", "capa", "tracking", "caching"},
 	"cluster": {"slots", "shards", "nodes", "info", "myid", "myshardid", "keyslot"},
 	// The commands inside these are checked in their turn, and the far end of a tunnel has a login of its own.
-	"tutti.again": nil, "tutti.by": nil, "tutti.relay": nil, "tutti.exec": nil, "tutti.tunnel": nil, "tutti.tunnelled": nil,
+	"tutti.exec": nil, "tutti.tunnel": nil, "tutti.tunnelled": nil,
 	// These leave other users' keys out of their replies.
 	"scan": nil, "tutti.scan": nil,
 }

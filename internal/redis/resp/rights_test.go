@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/watch"
 	"github.com/brightgate/tutti/internal/redis/command"
 )
@@ -24,7 +25,8 @@ func withUsers() (Config, map[string]*auth.Grant) {
 func TestPrefixesHoldOnEveryWayToAKey(t *testing.T) {
 	t.Parallel()
 	cfg, _ := withUsers()
-	start(t, cfg).dial().script(`
+	f := start(t, cfg)
+	f.dial().script(`
 		ACL WHOAMI => NOAUTH...
 		AUTH bob x => OK
 		SET {a}bob secret => OK
@@ -53,13 +55,17 @@ func TestPrefixesHoldOnEveryWayToAKey(t *testing.T) {
 		TUTTI.SCAN 196608 COUNT 1000 => [262144 [{a}ann:1]]
 		TUTTI.COUNT 0 => NOPERM...
 		SCRIPT FLUSH => NOPERM...
-		TUTTI.BY abcdef0123456789 2000 DEL {a}bob => NOPERM...
-		TUTTI.RELAY 2 1000 2 GET {a}ann:1 2 GET {a}bob => [own NOPERM...
 		TUTTI.EXEC 2 GET {a}ann:1 2 DEL {a}bob => NOPERM...
 		AUTH nobody x => WRONGPASS...
 		GET {a}bob => NOPERM...
 		AUTH bob x => OK
 		MGET {a}bob {a}ann:1 => [secret own]`)
+	ann := f.dial()
+	ann.script("AUTH ann x => OK")
+	framed := ann.frames()
+	for _, r := range []mux.Request{by(2000), relayed, costly} {
+		framed.run(r, "GET {a}ann:1, GET {a}bob, DEL {a}bob => answered own, barred NOPERM..., barred NOPERM...\nGET {a}bob => barred NOPERM...")
+	}
 }
 
 func TestPrefixesHoldOnWhatAGatewayServesItself(t *testing.T) {
@@ -164,7 +170,7 @@ func TestARevocationClosesJustTheConnectionsThatStillUseThePassword(t *testing.T
 	f, far := startPair(t, cfg)
 	idle, smart, tunnel, moved := f.connect(), f.dial(), f.dial(), f.dial()
 	idle.script("AUTH ann x => OK")
-	smart.script("AUTH ann x => OK\nTUTTI.CLOCK => [...")
+	smart.script("AUTH ann x => OK\nTUTTI.CLOCK => 1000")
 	moved.script("AUTH ann x => OK\nAUTH bob x => OK")
 	tunnel.ask("AUTH bob x", "OK")
 	tunnel.ask("TUTTI.TUNNEL "+far.address, "OK")

@@ -73,7 +73,9 @@ func (s *sampling) pass(c *conn, requests []parsed) {
 		if s.weight > 0 {
 			p := &requests[s.skip]
 			p.weight, requests = int32(s.weight), requests[s.skip+1:]
-			c.server.sampler.add(c, p)
+			if p.args != nil {
+				c.server.sampler.add(c, p)
+			}
 		}
 		s.skip, s.weight = c.server.sampler.pace.Draw()
 	}
@@ -88,7 +90,6 @@ func (s *sampler) add(c *conn, p *parsed) {
 	if call.Spec.Writes {
 		load.Writes = n
 	}
-	c.card.relays = c.card.relays || p.relayed
 	client, key := c.card.update(&c.session), firstKey(call)
 
 	s.mu.Lock()
@@ -121,47 +122,19 @@ var unknownCommand = command.Spec{Name: "(malformed)"}
 
 // pickCall sets call to one of the commands that a request carries, at random, and returns their number.
 func pickCall(call *command.Call, args command.Args) (among int) {
-	const deepest = 4 // TUTTI.BY, TUTTI.AGAIN, TUTTI.RELAY, TUTTI.EXEC
-	among = 1
-	for range deepest + 1 {
-		h := lookup(args[0])
-		if h == nil || !h.Accepts(len(args)) {
-			break
+	if wire.Is(args[0], "tutti.exec") {
+		if commands, _ := splitCommands(args[1:]); len(commands) > 0 {
+			args, among = commands[rand.IntN(len(commands))], len(commands)
 		}
-		var list command.Args
-		switch h.Name {
-		case "tutti.by":
-			args = args[3:]
-			continue
-		case "tutti.again":
-			args = args[2:]
-			continue
-		case "tutti.relay":
-			list = args[3:]
-		case "tutti.exec":
-			list = args[1:]
-		default:
-			*call = command.Call{Spec: h.Spec, Args: args}
-			if _, err := h.slotOf(call); err != nil {
-				call.Spec = &unknownCommand
-			}
-			return among
-		}
-		seen := 0
-		for len(list) > 0 {
-			n, _ := wire.ParseInt(list[0])
-			if n < 1 || n >= int64(len(list)) {
-				break
-			}
-			if seen++; rand.IntN(seen) == 0 {
-				args = list[1 : 1+n]
-			}
-			list = list[1+n:]
-		}
-		among *= max(seen, 1)
 	}
 	*call = command.Call{Spec: &unknownCommand, Args: args}
-	return among
+	if h := lookup(args[0]); h != nil && h.Accepts(len(args)) {
+		call.Spec = h.Spec
+		if _, err := h.slotOf(call); err != nil {
+			call.Spec = &unknownCommand
+		}
+	}
+	return max(among, 1)
 }
 
 // longestText is how much of a user's text is kept.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -156,17 +157,17 @@ func (l *local) writeMatching(cursor uint64, keys [][]byte, o scanOptions) *wire
 // ScanSpan returns the cursors that a SCAN has yet to go through, if it wants the keys of one slot or, with command.NoSlot, of all.
 func ScanSpan(cursor uint64, wanted, ensembles int) (from, end uint64) {
 	if wanted == command.NoSlot || ensembles == 0 {
-		return cursor, uint64(ensembles) * wire.ScanPlaces
+		return cursor, uint64(ensembles) * mux.ScanPlaces
 	}
-	first := uint64(slot.Ensemble(wanted, ensembles)) * wire.ScanPlaces
-	return max(cursor, first), first + wire.ScanPlaces
+	first := uint64(slot.Ensemble(wanted, ensembles)) * mux.ScanPlaces
+	return max(cursor, first), first + mux.ScanPlaces
 }
 
 // advanceCursor moves a cursor to the next place in its ensemble or, if that is zero, to the next ensemble.
 func advanceCursor(cursor uint64, next int) uint64 {
-	start := cursor - cursor%wire.ScanPlaces
+	start := cursor - cursor%mux.ScanPlaces
 	if next == 0 {
-		return start + wire.ScanPlaces
+		return start + mux.ScanPlaces
 	}
 	return start + uint64(next)
 }

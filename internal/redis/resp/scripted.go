@@ -121,12 +121,12 @@ func (l *local) tryScripts(slot int, writes bool, t *transaction) (done bool, er
 	s := newScripted(c, slot, writes, t)
 	s.node = l
 	switch {
-	case c.terms.shared && !l.brevity.admits(s.began):
+	case c.terms.shared && !l.brevity.admits(s.began), c.terms.waits && !c.frames.isWorker():
 		return true, errCostly
 	case len(l.unsent) > 0 || l.heldBack >= mostSubmitted:
 		l.submitUnsent() // Earlier requests take effect first.
 	}
-	if c.terms.wouldOvertake() {
+	if c.terms.IsBroken() {
 		return true, errEarlierFirst
 	}
 	err = s.serve()
@@ -241,7 +241,7 @@ func (s *scripted) payWithin(patience time.Duration, q *fair.Queue, cost time.Du
 		return errCostly
 	}
 	s.endTurn()
-	if s.hasPlace && s.conn.out.Len() == 0 {
+	if s.hasPlace && s.conn.collected().Len() == 0 {
 		s.conn.executor.submitUnsent()
 	} else {
 		s.leavePlace()
@@ -673,7 +673,7 @@ func (a *attempt) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 			return nil
 		}
 		// It held once, but was made to wait, as during a handover. Its connection has gone on since.
-		a.terms.refuse()
+		a.terms.Break()
 		return errConflict
 	}
 	a.decide(answered)

@@ -145,13 +145,13 @@ func TestAScriptIsNotRunIfItsDeadlinePassesWhileItWaits(t *testing.T) {
 		f.node.afterRead = func() { t.Error("the script has read a key") }
 		turn, rival := f.turnstileOf(slot.Of("a")).turn, f.Ledger.Open(fair.ClientID{}, nil)
 		turn.TryEnter(rival, turnCost)
-		client := f.dialFrom(1)
+		client := f.dialFrom(1).frames()
 		defer client.Close()
-		client.send("TUTTI.BY abcdef0123456789 2000 EVAL return(1) 1 a")
+		id := client.start(by(2000), "EVAL return(1) 1 a")
 		time.Sleep(costlyPatience / 2)
 		f.node.passed.Store(1000)
 		turn.Leave(rival, turnCost, turnCost)
-		client.expect("TRYAGAIN the request could not start...")
+		client.expectFrom(id, "late TRYAGAIN the request could not start...")
 	})
 }
 
@@ -186,10 +186,10 @@ func TestAClosedGateHoldsUpNoSharedConnection(t *testing.T) {
 	turnstile := f.turnstileOf(slot.Of("a"))
 	turnstile.closeGate()
 	defer turnstile.openGate()
-	const by = "TUTTI.BY abcdef0123456789 2000 "
-	c := f.dial()
-	c.send(by+"TUTTI.RELAY 2 100 3 SET a 1 3 SET a 2", by+"SET b 1", "GET a")
-	c.expect("[TRYAGAIN the node is overloaded TRYAGAIN the node is overloaded]", "OK", "nil")
+	f.dial().frames().run(relayed, `
+		SET a 1, SET a 2 => unavailable TRYAGAIN the node is overloaded, unavailable TRYAGAIN the node is overloaded
+		SET b 1 => changed OK
+		GET a => answered nil`)
 }
 
 func TestOnlyAFewLongScriptsRunAtATime(t *testing.T) {

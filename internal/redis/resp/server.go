@@ -12,7 +12,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -95,7 +94,6 @@ type Server struct {
 
 	insight
 	started    time.Time
-	clockID    string // the backend's incarnation, as clients see it
 	resources  *resources
 	lobby      *admit.Lobby
 	scripts    script.Cache
@@ -132,9 +130,6 @@ func NewServer(c Config) *Server {
 	c.Patience = cmp.Or(c.Patience, 15*time.Second)
 	s := &Server{Config: c, started: time.Now(), places: newPlaces(c.MaxConnections)}
 	s.life, s.endLife = context.WithCancel(context.Background())
-	if c.Backend != nil {
-		s.clockID = fmt.Sprintf("%016x", uint64(c.Backend.Incarnation()))
-	}
 	if c.Gateway != nil {
 		s.Sockets = tcp.OpenLocalSockets()
 	}

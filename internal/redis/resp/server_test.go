@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -64,18 +66,17 @@ func TestRoles(t *testing.T) {
 	f.dial().script(`
 		GET a => NOAUTH ...
 		TUTTI.MAP => NOAUTH ...
-		TUTTI.BY abcdef0123456789 1 GET a => NOAUTH ...
+		TUTTI.FRAMES => NOAUTH ...
 		HELLO 3 => NOAUTH ...
 		AUTH w => WRONGPASS ...
 		AUTH r => OK
 		GET a => nil
 		SET a 1 => NOPERM ...
-		TUTTI.CLOCK => [abcdef0123456789 1000]
+		TUTTI.CLOCK => 1000
 		TUTTI.CROWD => 0
 		TUTTI.GROUP 6 => ERR a connection may join one group, from 1 to 5
 		TUTTI.GROUP 5 => OK
 		TUTTI.GROUP 1 => ERR a connection may join one group, from 1 to 5
-		TUTTI.BY abcdef0123456789 2000 SET a 1 => NOPERM ...
 		MULTI => OK
 		DEL a => NOPERM ...
 		EXEC => EXECABORT ...
@@ -83,6 +84,12 @@ func TestRoles(t *testing.T) {
 		SET a 1 => OK
 		RESET => RESET
 		GET a => NOAUTH ...`)
+
+	reader := f.dial()
+	reader.script("AUTH r => OK")
+	framed := reader.frames()
+	framed.run(by(2000), "SET a 1 => barred NOPERM ...")
+	framed.run(costly, "SET a 1 => barred NOPERM ...")
 
 	stranger := f.dial()
 	stranger.Write(encode("AUTH", strings.Repeat("x", 2000)))
@@ -109,22 +116,14 @@ func TestOutcomes(t *testing.T) {
 }
 
 func TestDeadlines(t *testing.T) {
-	start(t, Config{}).dial().script(`
-		TUTTI.CLOCK => [abcdef0123456789 1000]
-		TUTTI.BY 1bcdef0123456789 2000 SET a 1 => TRYAGAIN ...
-		TUTTI.BY 2000 SET a 1 => ERR ...
-		TUTTI.BY abcdef0123456789 0 SET a 1 => ERR ...
-		TUTTI.BY abcdef0123456789 999 SET a 1 => TRYAGAIN ...
-		TUTTI.BY abcdef0123456789 999 TUTTI.BY abcdef0123456789 2000 SET a 1 => ERR ...
-		MULTI => OK
-		SET a 1 => QUEUED
-		TUTTI.BY abcdef0123456789 999 EXEC => TRYAGAIN ...
-		MULTI => OK
-		TUTTI.BY abcdef0123456789 999 SET a 1 => ERR ...
-		EXEC => EXECABORT ...
-		GET a => nil
-		TUTTI.BY abcdef0123456789 2000 SET a 1 => OK
-		SET a 2 => OK`)
+	c := start(t, Config{}).dial().frames()
+	c.run(by(999), `
+		TUTTI.CLOCK => answered 1000
+		SET a 1 => late TRYAGAIN ...
+		TUTTI.EXEC 3 SET a 1 => late TRYAGAIN ...`)
+	c.run(mux.Request{Flags: mux.Costly, Terms: mux.Terms{StartBy: 999}}, "SET a 1 => late TRYAGAIN ...")
+	c.run(by(2000), "GET a => answered nil\nSET a 1 => changed OK")
+	c.run(mux.Request{}, "SET a 2 => changed OK")
 }
 
 func TestTopology(t *testing.T) {
@@ -186,7 +185,7 @@ func TestScan(t *testing.T) {
 	}
 
 	var got []string
-	for cursor := "0"; cursor != fmt.Sprint(fakeEnsembles*wire.ScanPlaces); {
+	for cursor := "0"; cursor != fmt.Sprint(fakeEnsembles*mux.ScanPlaces); {
 		c.send("TUTTI.SCAN " + cursor + " MATCH s?a[r-u]:*7 COUNT 30")
 		words := strings.Fields(strings.NewReplacer("[", "", "]", "").Replace(c.reply()))
 		cursor, got = words[0], append(got, words[1:]...)
@@ -241,7 +240,7 @@ func TestWhichRequestsMayPassWritesUnderWay(t *testing.T) {
 	}
 	c.script("SET a 1 => OK\nGET a => 1")
 	expect("a read", true)
-	c.script(fmt.Sprintf("TUTTI.CLOCK => [abcdef0123456789 %d]\nTUTTI.BY abcdef0123456789 %[1]d SET a 2 NX => nil", fakeNow))
+	f.dial().frames().run(by(fakeNow), "SET a 2 NX => answered nil")
 	expect("a write with a deadline", true)
 
 	f.node.stall(true)
@@ -316,7 +315,7 @@ func batchRunner(t testing.TB, rounds int) func() {
 	batch := slices.Repeat(slices.Concat(
 		encode("GET", "{row}:1"), encode("MGET", "{row}:1", "{row}:2"), encode("CAS.GET", "{row}:1"),
 		encode("SET", "{row}:1", "hold:bob", "NX", "GET", "PX", "1000"),
-		encode("TUTTI.BY", "abcdef0123456789", "5000", "CAS.SET", "{row}:1", "0", "hold:bob", "PX", "1000")), rounds)
+		encode("CAS.SET", "{row}:1", "0", "hold:bob", "PX", "1000")), rounds)
 	served := newConn(f.Server, discard{c.Conn}, 0)
 	served.greeted = true
 	return func() {
@@ -346,13 +345,17 @@ func FuzzServer(f *testing.F) {
 		f.Add([]byte(name + "\n" + name + " 1\n" + name + " 1 2\n" + name + " 1 2 3\n"))
 	}
 	f.Add([]byte("MULTI\nSET a 1 EX 5\nPING\nEXEC\nTUTTI.SCAN 0 MATCH [a-z]* COUNT 5\nHELLO 3\nTUTTI.MAP\nINFO\nCOMMAND\n"))
-	f.Add(append(encode("TUTTI.CLOCK"), encode("TUTTI.BY", "abcdef0123456789", "5000", "MSETEX", "1", "a", "b", "NX")...))
+	f.Add(append(encode("TUTTI.CLOCK"), encode("MSETEX", "1", "a", "b", "NX")...))
+	f.Add(append([]byte("TUTTI.FRAMES\n"), new(framedClient).encodeChain(costly, "SET a 1, EVAL return(1) 1 a")...))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		s := NewServer(Config{Backend: newFakeNode()})
 		ours, theirs := net.Pipe()
 		go io.Copy(io.Discard, theirs)
 		go func() {
-			theirs.Write(append([]byte(greeting+"\n"), input...))
+			// Frames begin only after the batch that asks for them.
+			for part := range bytes.SplitAfterSeq(append([]byte(greeting+"\n"), input...), []byte("TUTTI.FRAMES\n")) {
+				theirs.Write(part)
+			}
 			theirs.Close()
 		}()
 		newConn(s, ours, 1).serve()

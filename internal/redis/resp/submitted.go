@@ -7,6 +7,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -16,6 +17,7 @@ import (
 type submitted struct {
 	kv.Request
 	conn      *conn
+	id        mux.ID // if the connection speaks in frames
 	arrived   time.Time
 	op        operation
 	call      command.Call
@@ -60,7 +62,7 @@ func (s *submitted) init() {
 	s.Finish = func(outcome kv.Outcome, leader quorum.NodeID) {
 		s.outcome, s.leader = outcome, leader
 		if outcome == kv.Moved || failures[outcome].Verdict() == wire.Passing {
-			s.op.terms.refuse()
+			s.op.terms.Break()
 		}
 		if a, isScripted := s.op.body.(*attempt); isScripted {
 			a.decide(answered)
@@ -84,7 +86,9 @@ func (s *submitted) fill(c *conn, j job) {
 	}
 	s.Slot = j.slot
 	s.Waited = max(c.waited()-freeWait, 0)
-	s.StartBy, s.Incarnation = c.startBy, c.incarnation
+	if s.StartBy = c.startBy; c.frames != nil {
+		s.id, s.Incarnation = c.frames.id, c.server.Backend.Incarnation()
+	}
 	s.op.body, s.op.writes = j.body, j.writes
 	s.op.budget, s.op.loan = &c.budget, &s.replyLoan
 	s.op.terms = c.terms
@@ -105,13 +109,21 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	default:
 		kind, err = Other, failures[s.outcome]
 	}
-	if err == nil {
-		out.Append(&s.reply)
-	} else {
-		s.conn.writeError(out, s.audience, err)
+	status := mux.Answered
+	if err != nil {
+		status = statusOf(err)
+		s.reply.Rewind(wire.Mark{})
+		s.conn.writeError(&s.reply, s.audience, err)
+	} else if kind == Write {
+		status = mux.Changed
 	}
+	answered := s.reply.Len() > 0 // A script that runs again has no reply yet.
+	if answered && s.conn.replies.anyOrder {
+		writeHeader(out, s.id, status, s.reply.Len())
+	}
+	out.Append(&s.reply)
 	out.Append(&s.following)
-	if err != nil || s.reply.Len() > 0 { // A script that runs again has no reply yet.
+	if answered {
 		took := now.Sub(s.arrived)
 		s.conn.counters.observe(kind, 1+s.others, took)
 		if kind == Write {

@@ -56,7 +56,7 @@ func TestATunnelGivesNoRights(t *testing.T) {
 	c.ask("RESET", "RESET")
 	c.ask("AUTH w", "OK")
 	c.ask("TUTTI.TUNNEL 10.0.0.2:7379", "ERR this connection comes through a tunnel...")
-	c.ask("TUTTI.BY abcdef0123456789 2000 SET a 2", "OK")
+	c.ask("SET a 2", "OK")
 	direct := far.dial()
 	direct.ask("AUTH r", "OK")
 	direct.ask("EXISTS a", "1")

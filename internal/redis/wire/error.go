@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
+
+	"github.com/brightgate/tutti/internal/protocol/mux"
 )
 
 // Code is the first word of an error reply, by which clients decide what to do next.
@@ -48,7 +49,7 @@ const (
 var codeNames = [Codes]string{
 	"ERR", "MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "CROSSSLOT", "NOAUTH", "NOPERM",
 	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG", "NOSCRIPT", "NOWATCH", "NOTGATEWAY",
-	"GUARDED", "CANCELLED", "LOST", "CUSTOM",
+	mux.Guarded, mux.Cancelled, mux.Lost, "CUSTOM",
 }
 
 // NotApplied is the word in which TryAgain and ClusterDown are put to a stock client.
@@ -71,14 +72,7 @@ func Errorf(code Code, format string, args ...any) *Error {
 }
 
 // Refusal returns the error for a reason that a transaction has given. That may begin with Guarded, Cancelled or Lost.
-func Refusal(reason string) *Error {
-	for code := Guarded; code <= Lost; code++ {
-		if text, found := strings.CutPrefix(reason, code.String()+" "); found {
-			return &Error{code, text}
-		}
-	}
-	return &Error{Err, reason}
-}
+func Refusal(reason string) *Error { return ParseError([]byte("-" + mux.ErrorLine(reason))) }
 
 func (e *Error) String() string {
 	if e.Code == Custom {

@@ -306,11 +306,11 @@ func AppendBulk[S string | []byte](b []byte, s S) []byte {
 	return append(append(appendNumber(b, '$', int64(len(s))), s...), "\r\n"...)
 }
 
-// AppendBulkInt appends a number as a bulk string.
-func AppendBulkInt(b []byte, n int) []byte {
-	if uint(n) < 10 {
-		return append(b, '$', '1', '\r', '\n', byte('0'+n), '\r', '\n')
+// AppendCommand appends a request.
+func AppendCommand(b []byte, args [][]byte) []byte {
+	b = appendNumber(b, '*', int64(len(args)))
+	for _, arg := range args {
+		b = AppendBulk(b, arg)
 	}
-	var digits [20]byte
-	return AppendBulk(b, strconv.AppendInt(digits[:0], int64(n), 10))
+	return b
 }

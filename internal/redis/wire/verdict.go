@@ -1,7 +1,5 @@
 package wire
 
-import "bytes"
-
 // Verdict is what a reply says of its command, and so whether that may be sent again.
 type Verdict uint8
 
@@ -40,15 +38,6 @@ func (e *Error) Verdict() Verdict {
 		return Answered
 	}
 	return VerdictOf(e.Code.String())
-}
-
-// Judge returns the verdict of a whole reply. An error within an array, such as the reply to EXEC, is part of a result.
-func Judge(reply []byte) Verdict {
-	if reply[0] != '-' {
-		return Answered
-	}
-	word, _, _ := bytes.Cut(reply[1:], []byte(" "))
-	return VerdictOf(string(word))
 }
 
 // MayResend reports whether the command had no effect, and may succeed if it is sent again as it is.

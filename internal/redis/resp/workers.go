@@ -1,0 +1,148 @@
+package resp
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/fair"
+)
+
+// A worker runs one costly chain of frames, so that its connection need not wait with it. It is a conn of its own, whose
+// input is the chain, and whose replies go out through the connection's socket. It pays as a stock client's connection does
+// at a gateway, from the account of the chain's payer.
+
+const (
+	// workerBytes is about what a worker holds besides its chain. The pool of memory thus bounds their number.
+	workerBytes = 16 << 10
+	// longestChain is how long a worker goes on starting requests. It turns down the rest, since their sender hears of none before the last.
+	longestChain = 50 * time.Millisecond
+	// A payer is forgotten after payerLingers without work, when little is left of its past. Beyond mostPayers, new ones share an account.
+	payerLingers, mostPayers = 4 * time.Second, 20_000
+	// Workers take their turns in the group of a gateway's busy callers.
+	workersGroup = 1
+)
+
+// workers has those of one connection.
+type workers struct {
+	conn    *conn
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	payers  map[uint32]*payer
+	pruneAt time.Duration
+}
+
+// payer is what lasts from one chain to the next. Its times are the ledger's.
+type payer struct {
+	account *fair.Account
+	running int
+	endedAt time.Duration
+	// member, unless nil, and cutShort are what its last worker has left.
+	member   *fair.Member
+	cutShort string
+}
+
+// start copies a chain, and runs it. It reports false if there is no memory for that.
+func (ws *workers) start(id uint32, chain []byte) bool {
+	c := ws.conn
+	w := &conn{server: c.server, socket: c.socket, address: c.address, chargedAs: c.chargedAs, counters: c.counters, session: c.session}
+	w.budget = budget{resources: c.budget.resources, life: c.budget.life, end: c.budget.end}
+	p := ws.enter(id, w)
+	if !w.budget.memory.Cover(p.account, &w.inputLoan, workerBytes+len(chain)) {
+		ws.leave(p, w)
+		return false
+	}
+	w.card.id, w.card.from = c.card.id, c.card.from
+	w.card.client.Store(c.card.client.Load())
+	w.inbox.conn, w.input, w.delays.sent = w, bytes.Clone(chain), &w.replies
+	w.replies.init(w)
+	w.replies.outlet, w.replies.anyOrder = &c.replies, true
+	w.local = newLocal(w, 0)
+	w.executor, w.local.tx.Pass = w.local, c.local.tx.Pass
+	w.frames = &framing{connection: rand.Uint32(), began: w.budget.ledger.Now()}
+	ws.running.Go(func() {
+		w.work()
+		ws.leave(p, w)
+	})
+	return true
+}
+
+// work is serve for a worker.
+func (c *conn) work() {
+	c.budget.member.Start()
+	c.takeTurn(keepBatch)
+	c.runBatch() // chainSize has found the frames well formed.
+	c.budget.member.Stop()
+	c.replies.settle()
+	c.budget.memory.Cover(c.budget.account, &c.inputLoan, 0)
+}
+
+// enter gives a new worker its payer's account.
+func (ws *workers) enter(id uint32, w *conn) *payer {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if now := w.budget.ledger.Now(); now >= ws.pruneAt {
+		ws.pruneAt = now + payerLingers
+		ws.forget(now - payerLingers)
+	}
+	if ws.payers[id] == nil && len(ws.payers) >= mostPayers {
+		id = 0
+	}
+	p := ws.payers[id]
+	if p == nil {
+		p = &payer{account: w.budget.ledger.Open(w.chargedAs, ws.recall)}
+		ws.payers[id] = p
+	}
+	p.running++
+	w.budget.account, w.budget.member, w.cutShort, p.member = p.account, p.member, p.cutShort, nil
+	if w.budget.member == nil {
+		w.budget.member = w.budget.rota.Join(inGroup(w.chargedAs, workersGroup))
+	}
+	return p
+}
+
+func (ws *workers) leave(p *payer, w *conn) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if p.member != nil {
+		p.member.Leave()
+	}
+	p.running--
+	p.member, p.cutShort, p.endedAt = w.budget.member, w.cutShort, w.budget.ledger.Now()
+}
+
+// forget drops the payers that have had no work since the given time.
+func (ws *workers) forget(since time.Duration) {
+	for id, p := range ws.payers {
+		if p.running == 0 && p.endedAt <= since {
+			if p.member != nil {
+				p.member.Leave()
+			}
+			p.account.Close()
+			delete(ws.payers, id)
+		}
+	}
+}
+
+// recall is conn.recall for a payer. A worker repays by itself within its patience, unless its replies are not being taken.
+func (ws *workers) recall(repaid <-chan struct{}) {
+	for {
+		select {
+		case <-repaid:
+			return
+		case <-time.After(repayWithin):
+		}
+		if ws.conn.replies.stuck() {
+			ws.conn.evict()
+			return
+		}
+	}
+}
+
+// close returns when all have sent their replies.
+func (ws *workers) close() {
+	ws.running.Wait()
+	ws.forget(ws.conn.budget.ledger.Now())
+}

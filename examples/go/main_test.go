@@ -125,8 +125,9 @@ func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
 	}
 	// An id can be used again once its order's key has ended.
 	reuse := func(order string, seats ...string) Hold {
-		_, err := tutti.Do(ctx, "DEL", block.OrderKey(order))
+		key, err := tutti.Get(ctx, block.OrderKey(order))
 		devtest.Must(t, err)
+		devtest.Must(t, tutti.CompareAndDelete(ctx, key))
 		return hold(order, seats...)
 	}
 	wantRefused := func(what string, err error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 )
 
 // RunGateway plays one seed of a gateway. Package admission makes its decisions, as in a real one. Behind it is only
@@ -269,13 +270,14 @@ func (g *gateway) sendRun(c *convoy, startBy time.Duration) {
 }
 
 // serveRun is the cluster's part.
-func (g *gateway) serveRun(commands []*piped, run []admission.Sent, readAt []int, turnsDown bool) {
-	lost := g.chance(g.trouble)
+func (g *gateway) serveRun(commands []*piped, run []admission.Sent, readAt []int, late bool) {
+	lost, link := g.chance(g.trouble), mux.NewChain()
 	for i, p := range commands[:len(run)] {
 		g.moment++
-		switch turnsDown = turnsDown || g.chance(g.trouble); {
-		case turnsDown:
+		switch {
+		case late || link.IsBroken() || g.chance(g.trouble):
 			run[i].Fate = admission.TurnedDown
+			link.Break()
 		case g.chance(g.trouble):
 			run[i].Fate = admission.Barred
 		case !p.isWrite():
@@ -289,6 +291,7 @@ func (g *gateway) serveRun(commands []*piped, run []admission.Sent, readAt []int
 		if g.say(nil, "%v has fate %d, lost=%t", p, run[i].Fate, lost); lost {
 			run[i].Fate = admission.Unknown
 		}
+		link = link.Next()
 	}
 }
 

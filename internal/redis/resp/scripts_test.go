@@ -121,8 +121,13 @@ func TestASlowScriptMakesProgressOnAHotKey(t *testing.T) {
 				default:
 				}
 				w.send("INCR k")
-				w.reply()
-				counts[i]++
+				// The script's gate may turn it down.
+				if reply := w.reply(); strings.Trim(reply, "0123456789") == "" {
+					counts[i]++
+				} else if reply != failures[kv.Overloaded].String() {
+					t.Errorf("a plain write got %s", reply)
+					return
+				}
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -57,6 +58,7 @@ func (c *conn) watchExec() {
 	if strings.HasPrefix(text, "ERR") {
 		text = wire.ExecAbort.String() + " " + text // The library would take it for false.
 	}
+	tcp.Cork(c.socket) // Unless the library sees the close before its next command, that fails too.
 	c.beginBatch()
 	for range commands {
 		c.out.Error(&wire.Error{Code: wire.Custom, Text: text})

@@ -241,6 +241,9 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 	case c.local != nil && !c.greeted && isOwnCommand(args[0]) && (h == nil || h.flags&greetless == 0):
 		c.quitting = true
 		return 0, errOldCaller
+	case c.wantsFrames:
+		c.quitting, c.wantsFrames = true, false
+		return 0, errBehindFrames
 	case h == nil:
 		// A web page can make a browser send HTTP here, with commands in the body.
 		c.quitting = c.frames == nil && (wire.Is(args[0], "post") || wire.Is(args[0], "host:"))

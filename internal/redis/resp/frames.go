@@ -50,11 +50,12 @@ var (
 	errCostly       = wire.Errorf(wire.TryAgain, "the request needs more time than one on a shared connection may have")
 	errEarlierFirst = wire.Errorf(wire.TryAgain, "an earlier command was not applied, and this one must follow it")
 	errStateful     = wire.Errorf(wire.Err, "a command that changes its connection cannot come in a frame")
+	errBehindFrames = wire.Errorf(wire.Err, "Protocol error: nothing may follow TUTTI.FRAMES before its reply")
 	errFrame        = wire.Errorf(wire.Err, "Protocol error: %v", mux.ErrMalformed)
 	errBody         = wire.Errorf(wire.Err, "Protocol error: a frame must hold exactly one command")
 )
 
-// askForFrames serves TUTTI.FRAMES. Nothing may be sent behind it until its reply has come.
+// askForFrames serves TUTTI.FRAMES. Nothing runs behind it, so the session stays as it is now, and workers can copy it.
 func (l *local) askForFrames(command.Args) *wire.Error {
 	l.conn.wantsFrames = true
 	return confirm(l.conn.out, nil)
@@ -62,7 +63,7 @@ func (l *local) askForFrames(command.Args) *wire.Error {
 
 func (c *conn) beginFrames() {
 	c.awaitReplies(c.replies.settled)
-	c.wantsFrames, c.replies.anyOrder = false, true
+	c.wantsFrames, c.replies.anyOrder, c.parser = false, true, wire.Parser{}
 	c.frames = &framing{connection: c.local.tx.Pass.Connection, workers: &workers{conn: c, payers: map[uint32]*payer{}}}
 }
 

@@ -211,3 +211,43 @@ func TestAWorkerNeedsMemory(t *testing.T) {
 	c := start(t, Config{BufferBytes: workerBytes}).dial().frames()
 	c.run(costly, "SET a 1, SET a 2 => unavailable TRYAGAIN memory is short..., unavailable TRYAGAIN an earlier...")
 }
+
+func TestNothingRunsBehindTheRequestForFrames(t *testing.T) {
+	c := start(t, Config{}).dial()
+	c.send("TUTTI.FRAMES", "MULTI")
+	c.expect("OK", errBehindFrames.String(), "closed")
+}
+
+func TestAConnectionRemembersFewIdlePayers(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial().frames()
+	for payer := range uint32(2 * mostPayers) {
+		c.run(mux.Request{Flags: mux.Costly, Terms: mux.Terms{Payer: payer}}, "PING => answered PONG")
+	}
+	f.await("the others are forgotten", func() (few bool) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		for served := range f.conns {
+			ws := served.frames.workers
+			ws.mu.Lock()
+			few = len(ws.payers) == mostPayers
+			ws.mu.Unlock()
+		}
+		return few
+	})
+}
+
+// The fixture requires that nothing is lent in the end.
+func TestAWorkerRepaysWhenItsConnectionEndsUnderIt(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial().frames()
+	f.node.with(func() {
+		f.node.afterRead = func() {
+			for served := range f.conns {
+				served.evict()
+			}
+		}
+	})
+	c.start(mux.Request{Flags: mux.Costly}, "MGET"+strings.Repeat(" a", 4000)+", GET a")
+	c.expectFrom(0, "goodbye ...")
+}

@@ -18,8 +18,9 @@ const (
 	workerBytes = 16 << 10
 	// longestChain is how long a worker goes on starting requests. It turns down the rest, since their sender hears of none before the last.
 	longestChain = 50 * time.Millisecond
-	// A payer is forgotten after payerLingers without work, when little is left of its past. Beyond mostPayers, new ones share an account.
-	payerLingers, mostPayers = 4 * time.Second, 20_000
+	// A payer is forgotten after payerLingers without work, when little is left of its past. Beyond mostPayers, that
+	// is as soon as it has none, since only a worker borrows memory for it.
+	payerLingers, mostPayers = 4 * time.Second, 256
 	// Workers take their turns in the group of a gateway's busy callers.
 	workersGroup = 1
 )
@@ -36,6 +37,7 @@ type workers struct {
 
 // payer is what lasts from one chain to the next. Its times are the ledger's.
 type payer struct {
+	id      uint32
 	account *fair.Account
 	running int
 	endedAt time.Duration
@@ -76,7 +78,8 @@ func (c *conn) work() {
 	c.runBatch() // chainSize has found the frames well formed.
 	c.budget.member.Stop()
 	c.replies.settle()
-	c.budget.memory.Cover(c.budget.account, &c.inputLoan, 0)
+	c.budget.cover(&c.inputLoan, 0)
+	c.budget.cover(&c.argsLoan, 0)
 }
 
 // enter gives a new worker its payer's account.
@@ -85,14 +88,11 @@ func (ws *workers) enter(id uint32, w *conn) *payer {
 	defer ws.mu.Unlock()
 	if now := w.budget.ledger.Now(); now >= ws.pruneAt {
 		ws.pruneAt = now + payerLingers
-		ws.forget(now - payerLingers)
-	}
-	if ws.payers[id] == nil && len(ws.payers) >= mostPayers {
-		id = 0
+		ws.prune(now - payerLingers)
 	}
 	p := ws.payers[id]
 	if p == nil {
-		p = &payer{account: w.budget.ledger.Open(w.chargedAs, ws.recall)}
+		p = &payer{id: id, account: w.budget.ledger.Open(w.chargedAs, ws.recall)}
 		ws.payers[id] = p
 	}
 	p.running++
@@ -111,19 +111,24 @@ func (ws *workers) leave(p *payer, w *conn) {
 	}
 	p.running--
 	p.member, p.cutShort, p.endedAt = w.budget.member, w.cutShort, w.budget.ledger.Now()
+	if p.running == 0 && len(ws.payers) > mostPayers {
+		ws.forget(p)
+	}
 }
 
-// forget drops the payers that have had no work since the given time.
-func (ws *workers) forget(since time.Duration) {
-	for id, p := range ws.payers {
+// prune forgets the payers that have had no work since the given time.
+func (ws *workers) prune(since time.Duration) {
+	for _, p := range ws.payers {
 		if p.running == 0 && p.endedAt <= since {
-			if p.member != nil {
-				p.member.Leave()
-			}
-			p.account.Close()
-			delete(ws.payers, id)
+			ws.forget(p)
 		}
 	}
+}
+
+func (ws *workers) forget(p *payer) {
+	p.member.Leave()
+	p.account.Close()
+	delete(ws.payers, p.id)
 }
 
 // recall is conn.recall for a payer. A worker repays by itself within its patience, unless its replies are not being taken.
@@ -144,5 +149,7 @@ func (ws *workers) recall(repaid <-chan struct{}) {
 // close returns when all have sent their replies.
 func (ws *workers) close() {
 	ws.running.Wait()
-	ws.forget(ws.conn.budget.ledger.Now())
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.prune(ws.conn.budget.ledger.Now())
 }

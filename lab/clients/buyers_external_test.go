@@ -44,6 +44,7 @@ func TestPhpredisHearsWhyItsTransactionFailed(t *testing.T) {
 		t.Run(word, func(t *testing.T) {
 			t.Parallel()
 			s := newStall(t, phpredis, "plain")
+			s.send = phpredis.start(t, *s.path.to.Load(), "plain") // A proxy would part the last reply from the close.
 			seat := s.open()
 			s.fail(outcome)
 			if reply, err := s.step("exec", "ann", seat); err == nil || !strings.HasPrefix(err.Error(), word) {

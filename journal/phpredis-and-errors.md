@@ -39,4 +39,6 @@ Only the last was built. It applies only to a silent client that has sent `MULTI
 
 The close had a side effect, which a test of `WATCH` caught. After a refused `WATCH`, the library's first transaction failed, it connected again, and its second transaction ran. So such a connection's commands are now refused as they are queued, and nothing is left to wait for.
 
+The close also raced with the library's next command, which then failed, or under a tracer sometimes hung for its whole minute. So on Linux the repeats and the close leave in one packet. A proxy in between can still part them.
+
 A transaction inside `pipeline()` is sent whole, as redis-py's is, and so gets no repeats.

@@ -51,7 +51,7 @@ type Sender interface {
 	// They get their deadline from now, which was read before the question, so no pause after
 	// the answer can make them late. Waiting runs under a lock, and must not block.
 	Waiting(now time.Time) bool
-	// Caller tells senders apart, so that nodes can share their room for saved replies among them.
+	// Caller tells senders apart, so that nodes can share their time and their room for saved replies among them.
 	Caller() uint32
 	// Prefetch is told that the call is about to be done, so that it can have memory loaded.
 	Prefetch()
@@ -74,7 +74,7 @@ func (c *Call) appendRelayed(out []byte, r mux.Request) []byte {
 	if r.Flags |= mux.Relayed; c.relay.RESP3 {
 		r.Flags |= mux.RESP3
 	}
-	if c.write && c.relay.Sender != nil {
+	if (c.write || c.relay.Costly) && c.relay.Sender != nil {
 		r.Caller = c.relay.Sender.Caller()
 	}
 	for _, command := range commands[1:] {

@@ -62,11 +62,16 @@ behind an expired hold. Stalled disks were not measured. The product grew by abo
 
 ## What an independent test found
 
-It read the first version, and showed three bugs, each of which now has a test.
+It read the first version, and showed four bugs, each of which now has a test.
 
 - `MULTI` in the same packet as `TUTTI.FRAMES` gave all workers one transaction, and crashed the node.
 - An idle connection kept up to 20,000 payers, or 12 MB, that were charged to nobody.
 - A worker whose connection broke never repaid the memory for its arguments.
+- Costly work was shared among a gateway's connections, where the gateway's places had gone by address first. Beside 60 greedy
+  connections of another address, a script's median rose from 37 ms to 1.2 s. Each address at work now joins the emptiest of five groups.
+  A share for every address would let one client pose as thousands.
+
+It also found that a reply of 16 MB now holds up the other costly replies of its connection, which is open (S90).
 
 ## What is left
 

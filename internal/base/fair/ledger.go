@@ -91,8 +91,10 @@ func (a *Account) Owes() int {
 func (a *Account) Move(id ClientID) {
 	a.ledger.mu.Lock()
 	defer a.ledger.mu.Unlock()
-	a.leave()
-	a.join(id)
+	if id != a.client.id {
+		a.leave()
+		a.join(id)
+	}
 }
 
 // Close must be called once, when the connection has ended.

@@ -45,7 +45,7 @@ type Request struct {
 type Terms struct {
 	// StartBy is a time on the node's clock. After it, the request neither starts a write nor goes on waiting for keys.
 	StartBy mono.Time
-	// Caller stands for the address that a gateway has the request from. The room for saved replies is shared among those.
+	// Caller stands for the address that a gateway has the request from. Costly work and the room for saved replies are shared among those.
 	Caller uint32
 	// Payer stands for the gateway's connection that it came on, which is charged for Costly work.
 	Payer uint32

@@ -64,7 +64,7 @@ func (l *local) askForFrames(command.Args) *wire.Error {
 func (c *conn) beginFrames() {
 	c.awaitReplies(c.replies.settled)
 	c.wantsFrames, c.replies.anyOrder, c.parser = false, true, wire.Parser{}
-	c.frames = &framing{connection: c.local.tx.Pass.Connection, workers: &workers{conn: c, payers: map[uint32]*payer{}}}
+	c.frames = &framing{connection: c.local.tx.Pass.Connection, workers: &workers{conn: c, payers: map[uint32]*payer{}, callers: map[uint32]callerAtWork{}}}
 }
 
 // endFrames returns when all that has started has been answered.
@@ -94,7 +94,7 @@ func (c *conn) parseFrames(a *lookahead, input []byte) (size int, err *wire.Erro
 			case chain == 0:
 				n = 0
 			case flags&mux.Costly == 0 || f.isWorker():
-			case f.workers.start(p.frame.Payer, rest[:chain]):
+			case f.workers.start(p.frame.Terms, rest[:chain]):
 				size, c.activity.completed = size+chain, true
 				a.dropLast()
 				continue

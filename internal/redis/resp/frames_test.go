@@ -11,6 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -250,4 +251,19 @@ func TestAWorkerRepaysWhenItsConnectionEndsUnderIt(t *testing.T) {
 	})
 	c.start(mux.Request{Flags: mux.Costly}, "MGET"+strings.Repeat(" a", 4000)+", GET a")
 	c.expectFrom(0, "goodbye ...")
+}
+
+func TestAnAddressBehindAGatewayHasPlacesOfItsOwnForLongScripts(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial().frames()
+	// The greedy address is the first to have a worker, and so is in the first group.
+	greedy := f.Ledger.Open(inGroup(fair.ClientID{Address: auth.Source(c.LocalAddr().String())}, 1), nil)
+	for places := (&budget{account: greedy}).longScripts(); places.TryEnter(greedy, turnCost); {
+	}
+	// A transaction pauses after so many calls, however fast the machine is.
+	long := "TUTTI.EXEC" + strings.Repeat(" 4 EVAL return(1) 1 a", 500)
+	first := c.start(mux.Request{Flags: mux.Costly, Terms: mux.Terms{Caller: 1, Payer: 1}}, long)
+	c.start(mux.Request{Flags: mux.Costly, Terms: mux.Terms{Caller: 1, Payer: 2}}, long)
+	c.run(mux.Request{Flags: mux.Costly, Terms: mux.Terms{Caller: 2, Payer: 3}}, long+" => answered [1 1...")
+	c.expectFrom(first, "unavailable TRYAGAIN too many scripts...", "unavailable TRYAGAIN too many scripts...")
 }

@@ -3,10 +3,12 @@ package resp
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 )
 
 // A worker runs one costly chain of frames, so that its connection need not wait with it. It is a conn of its own, whose
@@ -21,8 +23,6 @@ const (
 	// A payer is forgotten after payerLingers without work, when little is left of its past. Beyond mostPayers, that
 	// is as soon as it has none, since only a worker borrows memory for it.
 	payerLingers, mostPayers = 4 * time.Second, 256
-	// Workers take their turns in the group of a gateway's busy callers.
-	workersGroup = 1
 )
 
 // workers has those of one connection.
@@ -33,13 +33,21 @@ type workers struct {
 	mu      sync.Mutex
 	payers  map[uint32]*payer
 	pruneAt time.Duration
+	// callers has those that have a worker, and inGroup counts the workers of each group.
+	callers map[uint32]callerAtWork
+	inGroup [lastGroup]int
 }
+
+// callerAtWork is an address behind a gateway. It passes for one of a few groups, each of which has a client's share. It
+// joins the emptiest, so the modest keep away from the greedy.
+type callerAtWork struct{ group, running int }
 
 // payer is what lasts from one chain to the next. Its times are the ledger's.
 type payer struct {
 	id      uint32
 	account *fair.Account
 	running int
+	group   int
 	endedAt time.Duration
 	// member, unless nil, and cutShort are what its last worker has left.
 	member   *fair.Member
@@ -47,13 +55,13 @@ type payer struct {
 }
 
 // start copies a chain, and runs it. It reports false if there is no memory for that.
-func (ws *workers) start(id uint32, chain []byte) bool {
+func (ws *workers) start(t mux.Terms, chain []byte) bool {
 	c := ws.conn
 	w := &conn{server: c.server, socket: c.socket, address: c.address, chargedAs: c.chargedAs, counters: c.counters, session: c.session}
 	w.budget = budget{resources: c.budget.resources, life: c.budget.life, end: c.budget.end}
-	p := ws.enter(id, w)
+	p := ws.enter(t, w)
 	if !w.budget.memory.Cover(p.account, &w.inputLoan, workerBytes+len(chain)) {
-		ws.leave(p, w)
+		ws.leave(t, p, w)
 		return false
 	}
 	w.card.id, w.card.from = c.card.id, c.card.from
@@ -66,7 +74,7 @@ func (ws *workers) start(id uint32, chain []byte) bool {
 	w.frames = &framing{connection: rand.Uint32(), began: w.budget.ledger.Now()}
 	ws.running.Go(func() {
 		w.work()
-		ws.leave(p, w)
+		ws.leave(t, p, w)
 	})
 	return true
 }
@@ -83,29 +91,48 @@ func (c *conn) work() {
 }
 
 // enter gives a new worker its payer's account.
-func (ws *workers) enter(id uint32, w *conn) *payer {
+func (ws *workers) enter(t mux.Terms, w *conn) *payer {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if now := w.budget.ledger.Now(); now >= ws.pruneAt {
 		ws.pruneAt = now + payerLingers
 		ws.prune(now - payerLingers)
 	}
-	p := ws.payers[id]
+	p := ws.payers[t.Payer]
 	if p == nil {
-		p = &payer{id: id, account: w.budget.ledger.Open(w.chargedAs, ws.recall)}
-		ws.payers[id] = p
+		p = &payer{id: t.Payer, account: w.budget.ledger.Open(w.chargedAs, ws.recall)}
+		ws.payers[t.Payer] = p
 	}
+	caller := ws.callers[t.Caller]
+	if fewest := slices.Min(ws.inGroup[:]); caller.running > 0 {
+		p.group = caller.group
+	} else if ws.inGroup[p.group] > fewest {
+		p.group = slices.Index(ws.inGroup[:], fewest)
+	}
+	ws.callers[t.Caller] = callerAtWork{p.group, caller.running + 1}
+	ws.inGroup[p.group]++
 	p.running++
-	w.budget.account, w.budget.member, w.cutShort, p.member = p.account, p.member, p.cutShort, nil
-	if w.budget.member == nil {
-		w.budget.member = w.budget.rota.Join(inGroup(w.chargedAs, workersGroup))
+
+	id := inGroup(w.chargedAs, int64(1+p.group))
+	p.account.Move(id)
+	if p.member == nil {
+		p.member = w.budget.rota.Join(id)
 	}
+	p.member.Move(id)
+	w.budget.account, w.budget.member, w.cutShort, p.member = p.account, p.member, p.cutShort, nil
 	return p
 }
 
-func (ws *workers) leave(p *payer, w *conn) {
+func (ws *workers) leave(t mux.Terms, p *payer, w *conn) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
+	caller := ws.callers[t.Caller]
+	ws.inGroup[caller.group]--
+	if caller.running--; caller.running > 0 {
+		ws.callers[t.Caller] = caller
+	} else {
+		delete(ws.callers, t.Caller)
+	}
 	if p.member != nil {
 		p.member.Leave()
 	}

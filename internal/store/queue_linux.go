@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"runtime"
 	"syscall"
@@ -19,9 +20,9 @@ import (
 // queue hands the kernel two synced writes in one call (io_submit), and learns of their end through Go's poller.
 // So no thread is woken to make the second, and none is blocked meanwhile. The zero value is ready for use.
 //
-// The kernel has no write of the queue's, except while writeAndSync is running.
+// Such a write syncs only its own bytes, and not the rest of the file. The kernel has no write of the queue's, except while writeAndSync is running.
 type queue struct {
-	// refused is set if the system will not make a context.
+	// refused is set if the system will not make a context, or might not sync what is written through it.
 	refused bool
 	context uintptr
 	// ended counts the writes that have ended. It is nil unless there is a context.
@@ -60,7 +61,7 @@ func (q *queue) writeAndSync(writes [2]write) (errs [2]error) {
 	for i, w := range writes {
 		// A write through the cache would be made within the call, and so before the other one.
 		file, ok := w.file.(systemFile)
-		if !ok || !w.direct || !q.open() {
+		if !ok || !w.direct || !q.open(file) {
 			return writeAndSyncOnThreads(writes)
 		}
 		q.requests[i] = request{data: uint64(i), operation: iocbCmdPwrite, writeFlags: unix.RWF_DSYNC, fd: uint32(file.Fd()),
@@ -99,8 +100,8 @@ func (q *queue) await(writes int) []outcome {
 	return q.outcomes[:writes]
 }
 
-// open reports whether there is a context.
-func (q *queue) open() bool {
+// open reports whether the queue can be used. The file is one that is open for writes.
+func (q *queue) open(file systemFile) bool {
 	if q.ended != nil || q.refused {
 		return !q.refused
 	}
@@ -113,8 +114,18 @@ func (q *queue) open() bool {
 		_ = unix.Close(fd)
 		return false
 	}
-	q.refused, q.ended, q.endedFd = false, os.NewFile(uintptr(fd), "ended writes"), fd
-	return true
+	q.ended, q.endedFd = os.NewFile(uintptr(fd), "ended writes"), fd
+	q.refused = !q.heedsFlags(file)
+	return !q.refused
+}
+
+// heedsFlags submits a write of nothing, with flags that do not exist. An imitation of Linux that took it would
+// ignore the flag that asks for a sync, too.
+func (q *queue) heedsFlags(file systemFile) bool {
+	q.requests[0] = request{operation: iocbCmdPwrite, writeFlags: math.MaxUint32, fd: uint32(file.Fd())}
+	q.list[0] = &q.requests[0]
+	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.list)))
+	return errno == unix.EOPNOTSUPP
 }
 
 func (q *queue) close() error {

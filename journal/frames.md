@@ -75,6 +75,8 @@ It also found that a reply of 16 MB now holds up the other costly replies of its
 
 ## What is left
 
+- An independent audit ran `scale` on a machine with a load average over 100. With frames it broke promises about time in 3 runs of 3,
+  and at b92c884d, just before them, in none of 3. No history was illegal. The cause was not found (R73).
 - A node shares its time among connections, and not yet among the callers on one. So a gateway still sorts addresses into groups,
   with connections of their own. A window of bytes for each caller, and a brake that holds one caller, would delete those.
 - A coordinator still asks again for keys that are marked.

@@ -64,7 +64,19 @@ An earlier release would read the bit as part of the version, so backups have fo
 
 Every write now looks up the entry that it replaces. It did so before in any table that held one saved reply, pool or mark, and that shortcut is deleted.
 
-@COST@
+The benchmark is a leader's work for one write among a million keys, in a table without such records. It ran seven times in turn with the earlier code, on a core that other tests were using too.
+
+| µs for each write | Before: fastest, median, slowest | After |
+|---|--:|--:|
+| `SET` | 1.25, 1.64, 7.40 | 1.32, 1.68, 6.41 |
+| `CAS.SET` | 1.36, 1.72, 9.16 | 1.51, 2.85, 7.32 |
+
+Only the fastest runs mean much. They put the cost at about 0.1 µs, against some 35 µs of server CPU for a whole write. The lookup loads memory that storing the entry needs next.
+An earlier measurement of the trial on five nodes found no difference beyond its noise. The benchmark has not been repeated on a quiet machine:
+
+```sh
+go test ./internal/redis/command -run none -bench 'Write$' -benchtime 1000000x
+```
 
 ## Guarding earlier sales
 

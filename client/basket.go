@@ -64,6 +64,12 @@ func (b *Basket) Set(key string, value []byte, ttl time.Duration) *Basket {
 	return b.add(appendTime([]string{"SET", key, string(value)}, "PX", ttl)...)
 }
 
+// SetReserving is Set for one key of a hold. It keeps so many bytes of room for the basket that confirms or deletes the key, which
+// can then add other keys on a full cluster.
+func (b *Basket) SetReserving(key string, value []byte, ttl time.Duration, bytes int) *Basket {
+	return b.add("SET", key, string(value), "PX", milliseconds(ttl), "RESERVE", strconv.Itoa(bytes))
+}
+
 // Replace writes a key, and leaves its timer as it is.
 func (b *Basket) Replace(key string, value []byte) *Basket {
 	return b.add("SET", key, string(value), "KEEPTTL")
@@ -82,6 +88,20 @@ func (b *Basket) Persist(key string) *Basket { return b.add("PERSIST", key) }
 
 // Take makes a claim. It fails if too few are left, or if the claim exists.
 func (b *Basket) Take(claim Claim) *Basket { return b.add(claim.words("TAKE")...) }
+
+// Resize gives a claim another amount, and leaves its timer as it is. It fails if the claim is absent, or grows by more than is
+// left. Max is as in a Claim. Like Delete, it needs a condition on a key that the basket writes.
+func (b *Basket) Resize(claim string, amount, max int64) *Basket {
+	return b.add(appendNumber([]string{"RESIZE", claim, strconv.FormatInt(amount, 10)}, "MAX", max)...)
+}
+
+// Increment adds to a counter, which is zero if it is absent. Submit returns the new value in place of a version: see [Version.Count].
+func (b *Basket) Increment(key string, by int64) *Basket {
+	return b.add("INCRBY", key, strconv.FormatInt(by, 10))
+}
+
+// Count reads what Submit has returned for an Increment, which is the counter's new value.
+func (v Version) Count() int64 { return int64(v) }
 
 // FailedClause is the number, from 1, of the clause for which a basket was refused.
 type FailedClause int

@@ -14,16 +14,23 @@ type Claim struct {
 	Amount    int64
 	// Of, unless zero, is the capacity with which the pool is made if it is absent. Such a pool ends with its last claim.
 	Of int64
+	// Max, unless zero, takes the place of Of, and is the most that the pool's claims may come to after this one. It may
+	// differ from take to take, but lifts no capacity that SetPool has given.
+	Max int64
 	// TTL is how long the claim is held. Without one, it counts as sold.
 	TTL time.Duration
 }
 
 func (c Claim) words(verb string) []string {
 	words := []string{verb, c.Pool, c.Key, strconv.FormatInt(c.Amount, 10)}
-	if c.Of != 0 {
-		words = append(words, "OF", strconv.FormatInt(c.Of, 10))
+	return appendTime(appendNumber(appendNumber(words, "OF", c.Of), "MAX", c.Max), "PX", c.TTL)
+}
+
+func appendNumber(words []string, option string, n int64) []string {
+	if n == 0 {
+		return words
 	}
-	return appendTime(words, "PX", c.TTL)
+	return append(words, option, strconv.FormatInt(n, 10))
 }
 
 // Pool is how a quantity stands. Held and Sold are the sums of its claims with a timer and without.
@@ -35,9 +42,18 @@ func (c *Client) SetPool(ctx context.Context, key string, capacity int64) error 
 	return err
 }
 
-// GetPool reads a pool, which is zero if it is absent.
+// GetPool reads a pool, which is zero if it is absent. It pauses takes across slots until it has an exact answer.
 func (c *Client) GetPool(ctx context.Context, key string) (Pool, error) {
-	switch sums, err := numbers(c.Do(ctx, "POOL.GET", key)); {
+	return poolIn(c.Do(ctx, "POOL.GET", key))
+}
+
+// GetPoolApprox is GetPool without that pause. It leaves out the takes that are under way, and counts the claims that are being changed as held.
+func (c *Client) GetPoolApprox(ctx context.Context, key string) (Pool, error) {
+	return poolIn(c.Do(ctx, "POOL.GET", key, "APPROX"))
+}
+
+func poolIn(reply any, err error) (Pool, error) {
+	switch sums, err := numbers(reply, err); {
 	case errors.Is(err, ErrRefused):
 		return Pool{}, nil
 	case err != nil:

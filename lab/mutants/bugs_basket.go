@@ -23,7 +23,7 @@ var basketBugs = []mutant{
 	{"command-claim-behind-the-horizon", "a claim that is made under a slow clock is live, but not counted",
 		[]edit{{"protocol/kv", "max(elapsed.Time(t.End()), ps.Present())", "elapsed.Time(t.End())"}}},
 	{"command-undecided-take-not-counted", "a pool sells what an undecided request has taken",
-		[]edit{{"protocol/kv", "- p.marked - p.taking }", "- p.marked }"}}},
+		[]edit{{"protocol/kv", "+ p.marked + p.taking }", "+ p.marked }"}}},
 	{"command-too-few-for-an-undecided-take", "a take is refused because of one that may be undone",
 		[]edit{{"protocol/kv", "return p.taking + p.freeing", "return p.freeing"}}},
 	{"command-read-through-a-mark", "a key that a committed request has yet to change is read as it was",

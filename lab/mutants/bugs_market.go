@@ -6,9 +6,9 @@ var marketBugs = []mutant{
 		[]edit{{"protocol/basket", "case d.Keep == 0 && !result.Applied():", "case !result.Applied():"}}},
 
 	{"pool-oversells-by-one", "a take succeeds if one too few are left",
-		[]edit{{"protocol/kv", "amount > p.left() {", "amount > p.left()+1 {"}, {"protocol/kv", "return p.left(), true", "return max(p.left(), 0), true"}}},
+		[]edit{{"protocol/kv", "- amount; left < 0 {", "- amount; left == -1 { left = 0 } else if left < 0 {"}}},
 	{"pool-refuses-undecided", `a take is told "too few" because of one that may be undone`,
-		[]edit{{"protocol/kv", "if amount <= p.left()+p.mayReturn() {", "if false {"}}},
+		[]edit{{"protocol/kv", "if left+p.mayReturn() >= 0 {", "if false {"}}},
 	{"pool-leaks-deleted", "a deleted claim does not give its amount back",
 		[]edit{{"protocol/kv", "case e.Deletes(): Pools{tx}.replace(old, e)", "case e.Deletes(): tx.change(e)"}}},
 	{"pool-returns-late", "a pool goes on counting a claim that has been seen to end",

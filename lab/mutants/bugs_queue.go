@@ -29,7 +29,7 @@ var queueBugs = []mutant{
 	{"command-checks-spoil-a-read", "two looks at an absent key never agree while others check it",
 		[]edit{{"protocol/kv", "!change.IsAbsentMark() ||", "true ||"}}},
 	{"queue-puts-confirms-behind-takes", "a confirm waits for the whole crowd at a pool that has sold out",
-		[]edit{{"protocol/kv", "ps.blockTake(poolKey, amount)", "ps.block(poolKey, anyMark)"}}},
+		[]edit{{"protocol/kv", "p.tx.blockTake(p.key, amount)", "p.tx.block(p.key, anyMark)"}}},
 	{"queue-puts-sums-behind-takes", "POOL.GET waits for that crowd, and confirms wait behind it",
 		[]edit{{"protocol/kv", "p != nil && p.wants > 0 &&", "p != nil && false &&"}}},
 	{"command-takes-pass-one-by-one", "a take waits for those ahead of it, although there is enough for all",

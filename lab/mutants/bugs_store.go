@@ -139,7 +139,7 @@ var storeBugs = []mutant{
 	{"debtor-makes-holds", "a client fills the cluster with the replies of its confirms",
 		[]edit{{"protocol/ensemble", "return added > 0", "return false"}}},
 	{"any-delete-overdraws", "across slots, a delete overdraws the reserve though it ends no hold",
-		[]edit{{"protocol/marks", "(base.IsHold() ||", "(true ||"}}},
+		[]edit{{"protocol/marks", "&& ps.Pass.Standing == room.WithinShare", "&& (true || ps.Pass.Standing == room.WithinShare)"}}},
 	{"replies-have-no-owner", "a client counts as new at each leader, and after each restart",
 		[]edit{{"protocol/ensemble", "need.Owners = &env.Budgets.Owners", "_ = env"}}},
 	{"full-node-is-no-heir", "in a full cluster, a node that stops hands nothing over",

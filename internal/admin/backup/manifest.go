@@ -24,7 +24,7 @@ const (
 	// claimName is the manifest's name while the backup is being made.
 	claimName = "unfinished"
 	// Format 1 lacks only the settings and the timers that are durations, so it is read as it is.
-	// Format 3 adds only the closed slots. Format 4 adds guards, cancellations and the notes of version 3's baskets.
+	// Format 3 adds only the closed slots. Format 4 adds guards, cancellations, reserves and the notes of version 3's baskets.
 	format = 4
 )
 

@@ -70,8 +70,12 @@ func (f *Footprint) AddBasket(r *basket.Request) {
 		case c.Verb == basket.Take:
 			f.Add(Takes, c.Pool)
 			f.Add(Sets, c.Key)
-		case c.Verb == basket.Set || c.Verb == basket.Persist:
+		case c.Verb == basket.Set || c.Verb == basket.Persist || c.Verb == basket.Increment:
 			f.Add(Sets, c.Key)
+		case c.Verb == basket.Resize:
+			// It takes from a pool that it does not name, or gives back to it.
+			f.Add(Sets, c.Key)
+			f.Add(WritesSlot, c.Key)
 		default:
 			f.Add(Writes, c.Key)
 		}

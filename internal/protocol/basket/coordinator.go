@@ -71,6 +71,8 @@ type Coordinator struct {
 	opening
 	// numbered is the Number of the last prepare.
 	numbered uint64
+	// credit is that of the prepares under way.
+	credit int
 
 	// awaited counts the steps of the round under way, and stopped is set if one of them was not applied.
 	awaited int
@@ -264,7 +266,7 @@ func (c *Coordinator) poll(s Step) {
 	p.queued, c.askedAt, s.Bytes = c.queuing == Stay, c.now+s.After, p.bytes
 	b := Ballot{Part: c.nameOf(s.part), Terms: c.request.Terms, Age: c.askedAt, Queuing: c.queuing, Rank: c.rank}
 	if s.command == PrepareCommand {
-		b.Slots = make([]uint64, 0, 8)
+		b.Slots, b.Credit = make([]uint64, 0, 8), c.credit
 		for i := range c.parts {
 			b.Slots = append(b.Slots, uint64(c.parts[i].Slot))
 		}
@@ -309,11 +311,17 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 	if !c.endsRound(fate != NotApplied) {
 		return
 	}
+	credit, spare := c.credit, c.spare()
+	c.credit = 0
 	switch refusal := c.refusal(); {
 	case !refusal.Applied():
 		c.releaseAll()
 		c.decide(refusal)
-	case c.stopped:
+	case c.stopped && credit == 0 && spare > 0:
+		// The cluster may be full, and this a payment whose hold has reserved room for it in another slot.
+		c.stopped, c.credit = false, spare
+		c.prepare(0, len(c.parts), 0)
+	case c.stopped || spare < 0:
 		c.giveUp()
 	case c.isHeldUp():
 		c.spoiled++
@@ -323,6 +331,16 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 	default:
 		c.readPositions()
 	}
+}
+
+// spare sums up that of the parts that have marks.
+func (c *Coordinator) spare() (bytes int) {
+	for i := range c.parts {
+		if c.parts[i].marked {
+			bytes += int(c.parts[i].vote.Spare)
+		}
+	}
+	return bytes
 }
 
 // refusal returns that of the first clause that is known to fail. Only once every part has its marks is it known whether the request is conditional.
@@ -356,7 +374,7 @@ func (c *Coordinator) gather() (all Result) {
 		verb, vote := c.request.Clauses[i].Verb, &p.vote
 		if verb.Writes() && len(vote.Versions) > 0 {
 			version := vote.Versions[0]
-			if version != 0 {
+			if version != 0 && verb != Increment {
 				version = max(version, p.Position)
 			}
 			all.Versions, vote.Versions = append(all.Versions, version), vote.Versions[1:]

@@ -117,17 +117,21 @@ type Ballot struct {
 	Rank    uint64
 	// Slots has those of all the request's parts. It is only for a prepare.
 	Slots []uint64
+	// Credit is for a prepare that has been turned away. It is what the marked parts have to Spare.
+	Credit int
 }
 
 // Append encodes b.
 func (b *Ballot) Append(to []byte) []byte {
 	to = codec.AppendBool(codec.AppendBool(b.Part.Append(to), b.Terms.Conditional), b.Terms.Guards)
-	return appendNumbers(codec.AppendUint(codec.AppendUint(codec.AppendInt(codec.AppendUint(to, b.Room), b.Age), b.Queuing), b.Rank), b.Slots)
+	to = appendNumbers(codec.AppendUint(codec.AppendUint(codec.AppendInt(codec.AppendUint(to, b.Room), b.Age), b.Queuing), b.Rank), b.Slots)
+	return codec.AppendUint(to, b.Credit)
 }
 
 // ReadBallot decodes what Ballot.Append wrote.
 func ReadBallot(r *codec.Reader) Ballot {
-	b := Ballot{ReadPart(r), Terms{r.Bool(), r.Bool()}, r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint(), readNumbers(r)}
+	b := Ballot{ReadPart(r), Terms{r.Bool(), r.Bool()}, r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint(), readNumbers(r),
+		r.UintUpTo(MaxClauses * MaxReserve)}
 	r.Require(len(b.Slots) <= MaxSlots && !slices.ContainsFunc(b.Slots, func(s uint64) bool { return s >= slot.Count }))
 	return b
 }
@@ -227,7 +231,7 @@ type Result struct {
 	Failed int
 	// Error, unless empty, says why they could not be run.
 	Error string
-	// Versions has one for each clause that Writes, and Found for each that Finds.
+	// Versions has one for each clause that Writes, though that of an Increment is its key's new value. Found has one for each that Finds.
 	Versions []uint64
 	Found    []Found
 }
@@ -285,6 +289,8 @@ type Vote struct {
 	// Conditional is set if its own clauses make the request so. IfBlind is their refusal, if any, should those of no part do that.
 	Conditional bool
 	IfBlind     Result
+	// Spare is how many of the bytes that its holds have reserved it leaves to the other parts. It is negative if it has used its Credit.
+	Spare int64
 }
 
 // Append encodes v.
@@ -292,12 +298,12 @@ func (v *Vote) Append(b []byte) []byte {
 	b = v.Turn.append(v.Result.Append(codec.AppendBool(b, v.Busy)))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, v.Stamps), v.Size), v.Copied)
 	b = codec.AppendInt(codec.AppendBool(codec.AppendBool(b, v.Closes), v.Watched), v.Lasts)
-	return v.IfBlind.Append(codec.AppendBool(b, v.Conditional))
+	return codec.AppendInt(v.IfBlind.Append(codec.AppendBool(b, v.Conditional)), v.Spare)
 }
 
 func readVote(r *codec.Reader) Vote {
 	const mostBytes = math.MaxInt / MaxSlots
-	return Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes), r.Bool(), r.Bool(), r.Int(), r.Bool(), ReadResult(r)}
+	return Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes), r.Bool(), r.Bool(), r.Int(), r.Bool(), ReadResult(r), r.Int()}
 }
 
 // Saving is how a request's reply is saved under its key. It is zero if the reply is not.
@@ -359,8 +365,8 @@ type Decision struct {
 	PeriodBits int
 }
 
-// DecidingWrite stands for the seq of the write that stores a Decision, among that Decision's positions and versions.
-const DecidingWrite = math.MaxUint64
+// DecidingWrite stands for the seq of the write that stores a Decision, among that Decision's positions and versions. No counter has this value.
+const DecidingWrite = math.MaxInt64
 
 // Resolve puts that seq in its place.
 func (d *Decision) Resolve(seq uint64) {

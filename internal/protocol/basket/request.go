@@ -23,8 +23,10 @@ const (
 	MaxClauses = 1024
 	// MaxRoom bounds the values that one request reads.
 	MaxRoom = 8 << 20
-	// MaxAmount bounds capacities and claims, so that every client's numbers can hold them.
+	// MaxAmount bounds capacities, claims and counters, so that every client's numbers can hold them.
 	MaxAmount = 1<<53 - 1
+	// MaxReserve bounds the bytes that one key reserves.
+	MaxReserve = 1 << 20
 
 	DefaultKeep = 2 * time.Minute
 	MaxKeep     = 24 * time.Hour
@@ -41,6 +43,8 @@ const (
 	Expire
 	Persist
 	Take
+	Resize
+	Increment
 	// Read and Exists are only for the commands on several keys.
 	Read
 	Exists
@@ -53,17 +57,19 @@ var verbs = [...]struct {
 }{
 	IfVersion: {"IFVER", "IFVER key version, where the version is 0 for an absent key", 3},
 	IfEqual:   {"IFEQ", "IFEQ key value", 3},
-	Set:       {"SET", "SET key value [PX ms|KEEPTTL], where ms is positive", 3},
+	Set:       {"SET", "SET key value [PX ms [RESERVE bytes]|KEEPTTL], where ms is positive, and bytes is from 1 to 1048576", 3},
 	Delete:    {"DEL", "DEL key", 2},
 	Expire:    {"PEXPIRE", "PEXPIRE key ms, where ms is positive", 3},
 	Persist:   {"PERSIST", "PERSIST key", 2},
-	Take:      {"TAKE", "TAKE pool claim n [OF capacity] [PX ms], with two different keys, positive n and ms, and amounts below 2^53", 4},
+	Take:      {"TAKE", "TAKE pool claim n [OF capacity|MAX limit] [PX ms], with two different keys, positive n and ms, and amounts below 2^53", 4},
+	Resize:    {"RESIZE", "RESIZE claim n [MAX limit], with amounts below 2^53 and a positive n; DEL releases a whole claim", 3},
+	Increment: {"INCRBY", "INCRBY key n, where n is an integer whose size is below 2^53", 3},
 	Read:      {"READ", "READ key", 2},
 	Exists:    {"EXISTS", "EXISTS key", 2},
 }
 
 // Writes reports whether the clause changes its key.
-func (v Verb) Writes() bool { return v >= Set && v <= Take }
+func (v Verb) Writes() bool { return v >= Set && v <= Increment }
 
 // Finds reports whether the clause tells what its key held.
 func (v Verb) Finds() bool { return v == Delete || v >= Read }
@@ -73,10 +79,9 @@ type Clause struct {
 	Verb Verb
 	// Key is the claim in a Take.
 	Key, Value, Pool []byte
-	// Number is the version in IfVersion, and the amount in a Take.
+	// Number is the version in IfVersion, the amount in a Take or a Resize, the step of an Increment, and the bytes that a Set reserves.
 	Number int64
-	// Capacity is -1 if a Take has none.
-	Capacity int64
+	Limit
 	// Microseconds is the new timer, or zero for none.
 	Microseconds int64
 	KeepsTimer   bool
@@ -84,6 +89,17 @@ type Clause struct {
 	// words is how it was given.
 	words [][]byte
 }
+
+// Limit is what a Take or a Resize says of the size of its pool.
+type Limit struct {
+	// Capacity is that with which an absent pool is made, or NoCapacity.
+	Capacity int64
+	// IsOwn is set by MAX. The clause is then judged by Capacity, whatever an existing pool was made with. Otherwise the two must agree.
+	IsOwn bool
+}
+
+// NoCapacity is the Capacity of a clause that has neither OF nor MAX.
+const NoCapacity = -1
 
 // Name is what a request calls itself.
 type Name struct {
@@ -124,6 +140,7 @@ var (
 	errManyClauses = fmt.Errorf("a request may have at most %d clauses", MaxClauses)
 	errOwnKey      = errors.New("a clause names the request's own key, which is for its reply; give the request a fresh key")
 	errPoolWritten = errors.New("a request cannot both take from a pool and write that pool's key")
+	errResized     = errors.New("a request that resizes a claim cannot also take it, delete it or resize it again")
 	errLongValues  = fmt.Errorf("a read across slots may return at most %d bytes; ask for fewer keys at once", MaxRoom)
 	errManySlots   = fmt.Errorf("a request may span at most %d slots; give more of its keys the same {tag}, or split it", MaxSlots)
 )
@@ -143,6 +160,16 @@ func ParseNumber(word []byte) int64 {
 		return -1
 	}
 	return int64(n)
+}
+
+// ParseCounter reads an integer as strictly, and reports whether its size is within MaxAmount.
+func ParseCounter(word []byte) (int64, bool) {
+	digits, negative := bytes.CutPrefix(word, []byte("-"))
+	n := ParseNumber(digits)
+	if negative {
+		return -n, n > 0 && n <= MaxAmount
+	}
+	return n, n >= 0 && n <= MaxAmount
 }
 
 // ParseName reads the start of ONCE or CAS.DO, from the command's name on, and returns the rest.
@@ -180,7 +207,7 @@ func Parse(args [][]byte) (*Request, error) {
 		return nil, err
 	}
 	r := &Request{Name: name}
-	if r.Clauses, err = parseClauses(nil, words, Take, MaxClauses); err != nil {
+	if r.Clauses, err = parseClauses(nil, words, Increment, MaxClauses); err != nil {
 		return nil, err
 	}
 	r.Terms = Terms{Conditional: ChecksWhatItWrites(r.Clauses, func([]byte) bool { return true }), Guards: true}
@@ -201,9 +228,21 @@ func Parse(args [][]byte) (*Request, error) {
 			return nil, errOwnKey
 		} else if c.Verb.Writes() && isPool(c.Key) {
 			return nil, errPoolWritten
+		} else if c.Verb == Resize && countAmounts(r.Clauses, c.Key) > 1 {
+			return nil, errResized
 		}
 	}
 	return r, nil
+}
+
+// countAmounts returns how many clauses give a claim an amount, or none. Its mark holds only the last, and so keeps no other free.
+func countAmounts(clauses []Clause, claim []byte) (n int) {
+	for i := range clauses {
+		if c := &clauses[i]; (c.Verb == Take || c.Verb == Resize || c.Verb == Delete) && bytes.Equal(c.Key, claim) {
+			n++
+		}
+	}
+	return n
 }
 
 // needsPresence reports whether the clause is a check that no absent key passes.
@@ -252,7 +291,7 @@ func parseClauses(room []Clause, words [][]byte, last Verb, most int) ([]Clause,
 		verb := IfVersion
 		for ; !is(words[0], verbs[verb].name); verb++ {
 			if verb == last {
-				return nil, fmt.Errorf("syntax error: clause %d starts with '%.32s', and not with IFVER, IFEQ, SET, DEL, PEXPIRE, PERSIST or TAKE", len(clauses)+1, words[0])
+				return nil, errVerb(len(clauses)+1, words[0])
 			}
 		}
 		if len(clauses) == most {
@@ -266,6 +305,13 @@ func parseClauses(room []Clause, words [][]byte, last Verb, most int) ([]Clause,
 		words = words[len(c.words):]
 	}
 	return clauses, nil
+}
+
+func errVerb(clause int, word []byte) error {
+	if is(word, "RESERVE") {
+		return errors.New("syntax error: RESERVE bytes belongs to one key of a hold, as in SET key value PX ms RESERVE bytes")
+	}
+	return fmt.Errorf("syntax error: clause %d starts with '%.32s', and not with IFVER, IFEQ, SET, DEL, PEXPIRE, PERSIST, TAKE, RESIZE or INCRBY", clause, word)
 }
 
 // ParseTake reads a POOL.TAKE, from the command's name on.
@@ -303,22 +349,32 @@ func (c *Clause) parse(words [][]byte) (ok bool) {
 		c.Value = words[2]
 	case Set:
 		if c.Value = words[2]; option("PX") {
-			c.Microseconds = duration(words[n-1])
+			if c.Microseconds = duration(words[n-1]); option("RESERVE") {
+				c.Number = number(words[n-1], 1, MaxReserve)
+			}
 		} else if c.KeepsTimer = n < len(words) && is(words[n], "KEEPTTL"); c.KeepsTimer {
 			n++
 		}
 	case Expire:
 		c.Microseconds = duration(words[2])
 	case Take:
-		c.Pool, c.Key, c.Number, c.Capacity = words[1], words[2], number(words[3], 1, MaxAmount), -1
+		c.Pool, c.Key, c.Number, c.Capacity = words[1], words[2], number(words[3], 1, MaxAmount), NoCapacity
 		for range 2 {
 			if c.Capacity < 0 && option("OF") {
 				c.Capacity = number(words[n-1], 0, MaxAmount)
+			} else if c.Capacity < 0 && option("MAX") {
+				c.Limit = Limit{number(words[n-1], 0, MaxAmount), true}
 			} else if c.Microseconds == 0 && option("PX") {
 				c.Microseconds = duration(words[n-1])
 			}
 		}
 		ok = ok && !bytes.Equal(c.Pool, c.Key)
+	case Resize:
+		if c.Number, c.Capacity = number(words[2], 1, MaxAmount), NoCapacity; option("MAX") {
+			c.Limit = Limit{number(words[n-1], 0, MaxAmount), true}
+		}
+	case Increment:
+		c.Number, ok = ParseCounter(words[2])
 	}
 	c.words = words[:n]
 	return ok
@@ -368,7 +424,8 @@ func (r *Request) Fingerprint() [16]byte {
 	for i := range r.Clauses {
 		c := &r.Clauses[i]
 		b = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(append(b, byte(c.Verb)), c.Key), c.Value), c.Pool)
-		b = codec.AppendBool(codec.AppendInt(codec.AppendInt(codec.AppendInt(b, c.Number), c.Capacity), c.Microseconds), c.KeepsTimer)
+		// Only a Set keeps a timer, and it has no limit, so one flag serves for both.
+		b = codec.AppendBool(codec.AppendInt(codec.AppendInt(codec.AppendInt(b, c.Number), c.Capacity), c.Microseconds), c.KeepsTimer || c.IsOwn)
 	}
 	sum := sha256.Sum256(b)
 	return [16]byte(sum[:])

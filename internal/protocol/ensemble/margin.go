@@ -6,16 +6,16 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-// A node has a Margin between being full and being overfull, for the writes that were under way when it filled up. Two kinds of
-// growth may use that too. A restore must, since the cluster that was backed up may have. And a hold for which
-// nothing could be reserved must still be confirmed.
+// A node has a Margin between being full and being overfull, for the writes that were under way when it filled up. Three kinds of
+// growth may use that too. A restore must, since the cluster that was backed up may have. A payment may free its reserve on other
+// nodes than it adds to. And a hold for which nothing could be reserved must still be confirmed.
 
 // admitGrowth returns why there is no room for a client's write, or Done.
 func (s *sparing) admitGrowth(tx *kv.Txn) kv.Outcome {
 	p, l, changes := s.peer, s.peer.lead, tx.Changes()
 	margin := p.env.Margin
 	switch {
-	case tx.Urgency() == kv.Restoring:
+	case tx.Urgency() == kv.Restoring, tx.IsPaidFor():
 	case l.findsRoomFor(changes):
 		if refusal := s.admitSize(changes); refusal != kv.Done {
 			return refusal

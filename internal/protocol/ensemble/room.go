@@ -34,7 +34,7 @@ func (l *leadership) findsRoomFor(changes []table.Entry) bool {
 // mostGrowth returns what a write would add to the room that the keys need, if they were all new.
 func mostGrowth(changes []table.Entry) (bytes int64) {
 	for i := range changes {
-		bytes += int64(countedSize(&changes[i]) + changes[i].HoldAllowance())
+		bytes += int64(changes[i].CountedSize() + changes[i].HoldAllowance())
 	}
 	return bytes
 }
@@ -133,49 +133,18 @@ func (p *Peer) membersBelow(level room.Level) quorum.Set {
 	})
 }
 
-// refusedAt returns the first level that has no room for a write. The keys have been counted with their
-// allowances, so a write that stays within those is no growth.
+// refusedAt returns the first level that has no room for a write. A payment that its hold has reserved room for counts as a confirm.
 func (p *Peer) refusedAt(changes []table.Entry) room.Level {
 	if len(changes) == 1 && table.IsHorizon(changes[0].Key) {
 		return room.None + 1 // A read has met a hold whose time is up, and reads are never refused.
 	}
-	growth, reserves := 0, 0
-	overwrites := false
-	for _, change := range changes {
-		old, _ := p.Keys.Get(change.Key)
-		old, change, counts := table.Weighed(old, change)
-		if !counts {
-			continue // Holds must end, and marks go, even when there is no room.
-		}
-		longer := countedSize(&change) - countedSize(&old)
-		confirms := !change.Deletes() && old.Expiry != 0 && change.Expiry == 0 && longer <= old.ConfirmAllowance()
-		if confirms {
-			growth += min(longer, 0)
-			continue
-		}
-		growth += longer
-		reserves += change.HoldAllowance() - old.HoldAllowance()
-		overwrites = overwrites || !change.Deletes()
-	}
-	switch {
-	case growth+max(reserves, 0) > 0:
+	switch g := table.GrowthOf(&p.Keys, changes); {
+	case g.Bytes() > 0:
 		return room.Full
-	case overwrites:
+	case g.Overwrites && g.Freed <= 0:
 		return room.Exhausted
 	}
 	return room.None
-}
-
-// keyOverhead is more than a key takes beyond its name and value, or a full cluster would let one
-// large value be exchanged for many small ones that need more room.
-const keyOverhead = 64
-
-// countedSize is an entry's size as if its value were not short, or zero if it is absent.
-func countedSize(e *table.Entry) int {
-	if e.Deletes() {
-		return 0
-	}
-	return len(e.Key) + len(e.Value) + e.ShortAllowance() + keyOverhead
 }
 
 // A follower that took every write while the others had room would run out of memory, or of the

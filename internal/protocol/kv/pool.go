@@ -3,11 +3,13 @@ package kv
 import (
 	"bytes"
 	"errors"
+	"math"
 	"strconv"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -15,12 +17,27 @@ import (
 // Pools is a transaction's view of pools and their claims.
 type Pools struct{ *Txn }
 
-// NoCapacity is the capacity in a take that is not to make its pool.
-const NoCapacity = -1
+// poolNotes is what a transaction remembers of its takes, beyond its changes. Nearly always its maps are nil.
+type poolNotes struct {
+	// retaken has the keys whose marks are to get MarkNotes.Retakes.
+	retaken map[string]bool
+	// limits has the one by which each new or resized claim was judged, unless that is its pool's capacity.
+	limits map[string]int64
+	// pinned has the capacities with which pools are made again, should the request delete their last claims.
+	pinned map[string]int64
+}
+
+func note[V any](notes *map[string]V, key []byte, v V) {
+	if *notes == nil {
+		*notes = map[string]V{}
+	}
+	(*notes)[string(key)] = v
+}
 
 var (
 	errNotPool       = errors.New("the key is not a pool")
-	errOtherCapacity = errors.New("the pool exists with another capacity than OF gives")
+	errOtherCapacity = errors.New("the pool exists with another capacity than OF gives; use MAX for a limit that may change")
+	errNotClaim      = errors.New("the key is not a claim")
 	errOtherClaim    = errors.New("the claim's key exists, but is not a claim of that amount from that pool")
 )
 
@@ -39,6 +56,18 @@ func (ps Pools) Sums(key []byte) (Sums, bool) {
 	return Sums{p.capacity, p.held.sum, p.sold}, p.stored
 }
 
+// RoughSums is Sums without waiting for undecided requests. It leaves their takes out, and counts the claims that they have marked as held.
+func (ps Pools) RoughSums(key []byte) (Sums, bool) {
+	var p pool
+	e, _ := ps.load(key)
+	if e = e.Unmarked(); e.IsPool() {
+		p.read(ps.Txn, e)
+	} else if !e.Deletes() {
+		ps.refuse(errNotPool)
+	}
+	return Sums{p.capacity, p.held.sum + p.marked, p.sold}, p.lasting || p.firm()+p.marked > 0
+}
+
 // SetCapacity makes or changes a pool, which then lasts until it is deleted.
 func (ps Pools) SetCapacity(key []byte, capacity int64) {
 	var p pool
@@ -55,7 +84,7 @@ func (ps Pools) SetCapacity(key []byte, capacity int64) {
 
 // Existing returns the version of a live claim, and what is left of its pool. The transaction refuses if the key
 // holds anything but a claim of that amount from that pool.
-func (ps Pools) Existing(poolKey, key []byte, amount int64) (version table.Seq, left int64, found bool) {
+func (ps Pools) Existing(poolKey, key []byte, amount int64, limit basket.Limit) (version table.Seq, left int64, found bool) {
 	if _, present := ps.Get(key); !present {
 		return 0, 0, false
 	}
@@ -67,58 +96,131 @@ func (ps Pools) Existing(poolKey, key []byte, amount int64) (version table.Seq, 
 	} else {
 		p.open(ps.Txn, poolKey)
 	}
-	return e.Version, max(p.left(), 0), true
+	return e.Version, max(p.most(limit)-p.used(), 0), true
 }
 
 // Take makes a claim under a key that has been found absent, or reports false if too few are left.
-func (ps Pools) Take(poolKey, key []byte, amount, capacity int64, timer table.Timer) (left int64, taken bool) {
+func (ps Pools) Take(poolKey, key []byte, amount int64, limit basket.Limit, timer table.Timer) (left int64, taken bool) {
 	var p pool
 	if !p.open(ps.Txn, poolKey) {
 		return 0, false
 	}
-	if p.expect(capacity); amount > p.left() {
-		if amount <= p.left()+p.mayReturn() {
-			ps.blockTake(poolKey, amount)
-		}
+	p.expect(limit)
+	if left, taken = p.grant(key, amount, limit); !taken {
 		return 0, false
 	}
-	ps.basis.Queue.noteTake(ps.Txn, poolKey, amount, p.left()-amount)
 	if _, found := ps.protected(key); found {
 		ps.block(key, marking)
 	}
-	value := append(make([]byte, 0, 24+len(poolKey)), byte(table.ClaimForm))
-	value = append(codec.AppendInt(codec.AppendInt(appendDecimal(value, amount), amount), p.capacity), poolKey...)
+	value := p.claimFor(amount)
 	ps.noteRetake(key, value)
 	e := table.Entry{Key: key, Value: value, Version: ps.basis.Next, Expiry: ps.claimTimer(timer), Kind: table.Pooled}
 	if ps.change(e); ps.skipsSums {
-		return p.left() - amount, true
+		return left, true
 	}
 	p.count(e, amount, firmStake)
 	p.version = ps.Version()
 	p.save()
-	return p.left(), true
+	return left, true
+}
+
+// grant reports whether a claim may have so much more, and what is left then.
+func (p *pool) grant(claim []byte, amount int64, limit basket.Limit) (left int64, granted bool) {
+	most := p.most(limit)
+	if left = most - p.used() - amount; left < 0 {
+		if left+p.mayReturn() >= 0 {
+			p.tx.blockTake(p.key, amount)
+		}
+		return 0, false
+	}
+	// An undecided take may come after this one in the history, and must then still be within its own limit.
+	if p.taking > 0 && p.used()+amount > p.takingUpTo {
+		p.tx.block(p.key, taking)
+	}
+	if most != p.capacity {
+		note(&p.tx.limits, claim, most)
+	}
+	p.tx.basis.Queue.noteTake(p.tx, p.key, amount, left)
+	return left, true
+}
+
+// most returns how much may be used after a take. MAX lifts no capacity that POOL.SET has given.
+func (p *pool) most(limit basket.Limit) int64 {
+	if !limit.IsOwn || p.lasting && p.capacity < limit.Capacity {
+		return p.capacity
+	}
+	return limit.Capacity
+}
+
+func (p *pool) claimFor(amount int64) []byte {
+	value := append(make([]byte, 0, 24+len(p.key)), byte(table.ClaimForm))
+	return append(codec.AppendInt(codec.AppendInt(appendDecimal(value, amount), amount), p.capacity), p.key...)
+}
+
+// Resize gives a claim another amount, and keeps its timer. It reports false if the claim is absent, or grows by more than is left.
+// Otherwise it counts as a take, for marks and for the pool's version.
+func (w Writer) Resize(key []byte, amount int64, limit basket.Limit) bool {
+	ps := Pools{w.tx}
+	if _, present := ps.Get(key); !present {
+		return false
+	}
+	old, _ := ps.protected(key)
+	c, e := table.ReadClaim(old), old
+	e.Version = ps.basis.Next
+	var p pool
+	switch {
+	case !ps.mayChange(key):
+	case old.IsMark():
+		ps.block(key, marking)
+	case c.Amount == 0:
+		ps.refuse(errNotClaim)
+	case w.terms < Conditional:
+		ps.refuse(errGuardedClaim)
+	case amount == c.Amount:
+		ps.replace(old, e)
+	case !p.open(ps.Txn, c.Pool):
+	default:
+		if amount < c.Amount {
+			note(&ps.limits, key, math.MaxInt64)
+		} else if _, granted := p.grant(key, amount-c.Amount, limit); !granted {
+			return false
+		}
+		e.Value, p.version = p.claimFor(amount), ps.Version()
+		p.save()
+		ps.replace(old, e)
+	}
+	return true
 }
 
 // SkipSums leaves the pools as they are when a command changes a claim. It is for one change that will be rolled back.
 func (ps Pools) SkipSums() { ps.skipsSums = true }
 
-// Agrees reports whether a take could give that capacity. If not, the transaction has refused or is blocked.
-func (ps Pools) Agrees(key []byte, capacity int64) bool {
+// Pin sees to it that a later take finds a pool with its present capacity, or makes it with that, until Unpin. It reports
+// whether the take's limit agrees. If not, the transaction has refused or is blocked.
+func (ps Pools) Pin(key []byte, limit basket.Limit) bool {
 	var p pool
-	if capacity != NoCapacity && p.open(ps.Txn, key) {
-		p.expect(capacity)
+	if limit.Capacity != basket.NoCapacity && p.open(ps.Txn, key) {
+		if p.expect(limit); p.capacity != limit.Capacity {
+			note(&ps.pinned, key, p.capacity)
+		}
 	}
 	return ps.refusal == nil && !ps.blocked
 }
 
-func (p *pool) expect(capacity int64) {
-	switch {
+// Unpin is for the end of a request.
+func (ps Pools) Unpin() { ps.pinned = nil }
+
+func (p *pool) expect(limit basket.Limit) {
+	pinned, isPinned := p.tx.pinned[string(p.key)]
+	switch capacity := limit.Capacity; {
+	case !p.stored && isPinned && limit.IsOwn:
+		p.capacity = pinned
 	case !p.stored:
 		p.capacity = capacity
 	case capacity == p.capacity:
 	case p.mayBeAbsent():
 		p.tx.block(p.key, anyMark)
-	case capacity != NoCapacity:
+	case capacity != basket.NoCapacity && !limit.IsOwn:
 		p.tx.refuse(errOtherCapacity)
 	}
 }
@@ -223,7 +325,7 @@ type pool struct {
 	capacity int64
 	// version is the one that clients see, which changes with each take and each SetCapacity. It is zero if only undecided takes have made the pool.
 	version table.Seq
-	// lasting is false if OF has made the pool.
+	// lasting is false if a take has made the pool.
 	lasting bool
 	// sold and held are the claims without a mark: those without a timer, and those with one that has not ended.
 	sold int64
@@ -234,7 +336,16 @@ type pool struct {
 	markedDue       elapsed.Time
 	// taking is the claims that undecided requests will make.
 	taking int64
+	// takingUpTo is at most the least of the limits by which those were judged. Nobody else may use the pool beyond it meanwhile.
+	takingUpTo int64
 }
+
+// The flags of a stored pool.
+const (
+	isLasting = 1 << iota
+	// hasTakingUpTo is set unless that is the capacity, or nothing is being taken.
+	hasTakingUpTo
+)
 
 // open reads a pool, which may be absent. It reports false if the transaction has refused or is blocked instead.
 func (p *pool) open(tx *Txn, key []byte) bool {
@@ -262,8 +373,13 @@ func (p *pool) read(tx *Txn, e table.Entry) {
 func (p *pool) readSums(e table.Entry) codec.Reader {
 	r := e.Fields()
 	r.Bytes()
-	p.version, p.capacity, p.lasting, p.sold = table.Seq(r.Uint()), r.Int(), r.Bool(), r.Int()
+	p.version, p.capacity = table.Seq(r.Uint()), r.Int()
+	flags := r.Uint()
+	p.lasting, p.sold = flags&isLasting != 0, r.Int()
 	p.marked, p.freeing, p.markedDue, p.taking = r.Int(), r.Int(), elapsed.Time(r.Int()), r.Int()
+	if p.takingUpTo = p.capacity; flags&hasTakingUpTo != 0 {
+		p.takingUpTo = r.Int()
+	}
 	return r
 }
 
@@ -279,10 +395,20 @@ func (p *pool) save() {
 	if p.version == 0 {
 		f = table.UnbornPoolForm
 	}
+	var flags uint64
+	if p.lasting {
+		flags |= isLasting
+	}
+	if p.taking > 0 && p.takingUpTo != p.capacity {
+		flags |= hasTakingUpTo
+	}
 	var room [256]byte
 	b := appendDecimal(append(room[:0], byte(f)), p.capacity)
-	b = codec.AppendInt(codec.AppendBool(codec.AppendInt(codec.AppendUint(b, p.version), p.capacity), p.lasting), p.sold)
+	b = codec.AppendInt(codec.AppendUint(codec.AppendInt(codec.AppendUint(b, p.version), p.capacity), flags), p.sold)
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(codec.AppendInt(b, p.marked), p.freeing), p.markedDue), p.taking)
+	if flags&hasTakingUpTo != 0 {
+		b = codec.AppendInt(b, p.takingUpTo)
+	}
 	e := table.Entry{Key: p.key, Value: bytes.Clone(p.held.append(b)), Version: p.tx.basis.Next, Kind: table.Pooled}
 	if !p.lasting && p.sold == 0 && !p.isUndecided() {
 		e.Expiry = table.DueAt(p.held.last())
@@ -311,6 +437,13 @@ func (p *pool) count(e table.Entry, amount int64, as stake) {
 	case freeingStake:
 		p.freeing += amount
 	case takingStake:
+		limit, isOwn := p.tx.limits[string(e.Key)]
+		if !isOwn {
+			limit = p.capacity
+		}
+		if amount > 0 && (p.taking == 0 || limit < p.takingUpTo) {
+			p.takingUpTo = limit
+		}
 		p.taking += amount
 	}
 }
@@ -330,8 +463,8 @@ func (p *pool) lastsUntil() elapsed.Time {
 // mayBeAbsent reports whether it is undecided if the pool exists.
 func (p *pool) mayBeAbsent() bool { return !p.lasting && p.firm() == 0 && p.isUndecided() }
 
-// left returns what is left however the undecided requests end, and mayReturn how much more may be.
-func (p *pool) left() int64 { return p.capacity - p.firm() - p.marked - p.taking }
+// used returns the most that is used however the undecided requests end, and mayReturn how much less may be.
+func (p *pool) used() int64 { return p.firm() + p.marked + p.taking }
 
 func (p *pool) mayReturn() int64 {
 	if p.markedDue != 0 && p.markedDue <= p.held.present {

@@ -14,7 +14,7 @@ var (
 	errReplyKey  = errors.New("the key holds a request's saved reply, which nothing can change or delete before it ends")
 	errPoolKey   = errors.New("the key is a pool; set its capacity with POOL.SET")
 	errPoolInUse = errors.New("the pool has claims; delete those first")
-	errClaimKey  = errors.New("the key is a claim, whose amount cannot change; delete it and take another")
+	errClaimKey  = errors.New("the key is a claim, whose amount only RESIZE can change, as a clause of CAS.DO")
 	errClaimDate = errors.New("a claim ends after a duration, and not at a date; use PEXPIRE")
 	errUnmovable = errors.New("a pool, a claim or a saved reply cannot be renamed or copied")
 )
@@ -84,6 +84,7 @@ func (w Writer) write(e table.Entry) {
 		tx.refuse(errGuardedKey)
 	case old.Guarded:
 		e.Guarded = !e.Deletes()
+		e.SetReserve(old.Reserve())
 		tx.change(e)
 	case old.IsMark():
 		tx.block(e.Key, marking)

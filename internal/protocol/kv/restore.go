@@ -11,10 +11,9 @@ func (tx *Txn) Restore(e table.Entry) {
 		return
 	}
 	if e.IsPool() {
-		r := e.Fields()
-		r.Bytes()
-		if _, capacity, lasting := r.Uint(), r.Int(), r.Bool(); lasting {
-			Pools{tx}.SetCapacity(e.Key, capacity)
+		var p pool
+		if p.readSums(e); p.lasting {
+			Pools{tx}.SetCapacity(e.Key, p.capacity)
 		}
 		return
 	}

@@ -77,9 +77,6 @@ func (ps Pools) noteRetake(key, value []byte) {
 		return
 	}
 	if stored, _ := ps.basis.get(key, 0); bytes.Equal(stored.Value, value) {
-		if ps.retaken == nil {
-			ps.retaken = map[string]bool{}
-		}
-		ps.retaken[string(key)] = true
+		note(&ps.retaken, key, true)
 	}
 }

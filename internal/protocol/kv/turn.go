@@ -3,6 +3,7 @@ package kv
 import (
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -144,10 +145,14 @@ func (tx *Txn) TurnOf(request uint64, slot int, rank uint64) Turn {
 // IsAlone reports whether nobody waits in the ensemble, so that the step need not tell its needs unless it is to wait too.
 func (t Turn) IsAlone() bool { return t.basis.Queue.isEmpty() }
 
-// NeedMark tells of a key that the request is to mark. The pool, unless nil, is that from which it takes.
-func (t Turn) NeedMark(key []byte, writes bool, pool []byte) {
-	stored, _ := t.basis.get(key, 0)
-	t.needs = appendNeeds(t.needs, key, writes, pool, table.ReadClaim(stored.Unmarked()).Pool)
+// NeedMark tells of a clause whose key the request is to mark.
+func (t Turn) NeedMark(c *basket.Clause) {
+	stored, _ := t.basis.get(c.Key, 0)
+	takesFrom, claimOf := c.Pool, table.ReadClaim(stored.Unmarked()).Pool
+	if c.Verb == basket.Resize {
+		takesFrom = claimOf
+	}
+	t.needs = appendNeeds(t.needs, c.Key, c.Verb.Writes(), takesFrom, claimOf)
 }
 
 // NeedStill tells of a key that must not change while the request reads its others.

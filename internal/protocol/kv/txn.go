@@ -101,8 +101,9 @@ type findings struct {
 	prepaid int
 	// workWithheld is the part of MaxWorkBytes that LimitWork has taken away.
 	workWithheld int
-	// retaken has the keys whose marks are to get markNotes.retakes.
-	retaken map[string]bool
+	// isPaidFor is set if holds in other slots have reserved the room for what the write adds.
+	isPaidFor bool
+	poolNotes
 	// leftover is for Raw.DeleteLater.
 	leftover []byte
 	// draft is nil unless this is the Txn of a Draft.

@@ -72,7 +72,7 @@ func (d Decisions) Forget(id []byte, generation uint32) {
 // noteClosing makes a part Closing if its intent entitles the request to room for its reply. The request's home cannot tell
 // the end of a hold from another delete, so this is where a client that has spent its share is held to the former.
 func (ps Parts) noteClosing(base, intent *table.Entry) {
-	if table.Closes(base, intent) && (base.IsHold() || ps.Pass.Standing == room.WithinShare) {
+	if table.EndsHold(base, intent) || table.Closes(base, intent) && ps.Pass.Standing == room.WithinShare {
 		ps.Urge(kv.Closing)
 	}
 }

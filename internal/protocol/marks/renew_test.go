@@ -3,6 +3,7 @@ package marks
 import (
 	"testing"
 
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -24,7 +25,7 @@ func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
 		tx.Set([]byte("held"), value, tx.After(1e9))
 		tx.Set([]byte("checked"), value, 0)
 		kv.Pools{Txn: tx}.SetCapacity(pool, 10)
-		kv.Pools{Txn: tx}.Take(pool, []byte("claim"), 3, kv.NoCapacity, tx.After(1e9))
+		kv.Pools{Txn: tx}.Take(pool, []byte("claim"), 3, basket.Limit{Capacity: basket.NoCapacity}, tx.After(1e9))
 		DecisionsOf(tx).Commit([]byte("attempt"), nil)
 	})
 	run(func(tx *kv.Txn) {

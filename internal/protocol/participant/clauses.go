@@ -4,6 +4,8 @@ package participant
 
 import (
 	"bytes"
+	"errors"
+	"strconv"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -65,12 +67,13 @@ func run(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) (result basket
 	passed := 0
 	for deletes := false; passed < len(clauses); passed++ {
 		c := &clauses[passed]
-		// A pool that OF has made ends with its last claim. Marks could not make it again with another capacity.
-		if !holds(tx, c) || deletes && c.Verb == basket.Take && !(kv.Pools{Txn: tx}).Agrees(c.Pool, c.Capacity) {
+		// A pool that a take has made ends with its last claim. Marks could not make it again with another capacity.
+		if !holds(tx, c) || deletes && c.Verb == basket.Take && !(kv.Pools{Txn: tx}).Pin(c.Pool, c.Limit) {
 			break
 		}
 		deletes = deletes || c.Verb == basket.Delete
 	}
+	defer kv.Pools{Txn: tx}.Unpin()
 	before, unmet := tx.Save(), tx.TakeRefusal()
 	// A failed check is the answer even if a write of the same guarded key comes before it.
 	conditional := terms.Conditional || passed < len(clauses)
@@ -89,8 +92,12 @@ func run(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) (result basket
 	}
 	// This comes last, so that a request may write one key twice.
 	for i := range clauses {
-		if terms.Guards && clauses[i].Verb.Writes() {
-			tx.Guard(clauses[i].Key)
+		// A counter stays as it was, since every request must be able to add to it.
+		if c := &clauses[i]; terms.Guards && c.Verb.Writes() && c.Verb != basket.Increment {
+			tx.Guard(c.Key)
+		}
+		if c := &clauses[i]; c.Verb == basket.Set && c.Number > 0 {
+			tx.Reserve(c.Key, int(c.Number))
 		}
 	}
 	return result
@@ -148,11 +155,32 @@ func apply(tx *kv.Txn, c *basket.Clause, terms kv.Terms, result *basket.Result) 
 		}
 	case basket.Take:
 		if _, exists := tx.Get(c.Key); !exists {
-			_, ok = kv.Pools{Txn: tx}.Take(c.Pool, c.Key, c.Number, c.Capacity, Timer(tx, c))
+			_, ok = kv.Pools{Txn: tx}.Take(c.Pool, c.Key, c.Number, c.Limit, Timer(tx, c))
 		}
+	case basket.Resize:
+		ok = w.Resize(c.Key, c.Number, c.Limit)
+	case basket.Increment:
+		result.Versions = append(result.Versions, uint64(increment(tx, w, c)))
+		return true
 	}
 	result.Versions = append(result.Versions, uint64(tx.Version()))
 	return ok
+}
+
+var errCounter = errors.New("INCRBY needs a key that is absent or holds an integer, whose size is below 2^53 before and after")
+
+// increment returns the key's new value, or has the transaction refuse.
+func increment(tx *kv.Txn, w kv.Writer, c *basket.Clause) int64 {
+	old, present := tx.Get(c.Key)
+	n, isCounter := basket.ParseCounter(old.Value)
+	if !present {
+		n, isCounter = 0, true
+	}
+	if n += c.Number; !isCounter || max(n, -n) > basket.MaxAmount {
+		kv.Raw{Txn: tx}.Refuse(errCounter)
+	}
+	w.Set(c.Key, strconv.AppendInt(nil, n, 10), old.Expiry)
+	return n
 }
 
 func find(tx *kv.Txn, c *basket.Clause) basket.Found {

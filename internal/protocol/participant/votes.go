@@ -61,6 +61,7 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	for i := range tx.Changes() {
 		vote.Copied += len(tx.Changes()[i].Value)
 	}
+	vote.Spare = int64(tx.SettleUp(p.Credit))
 	return vote
 }
 
@@ -95,7 +96,7 @@ func (b *ballot) turn() (at basket.Turn) {
 		return at
 	}
 	for i := 0; i < len(b.clauses) && !b.toldNeeds; i++ {
-		b.NeedMark(b.clauses[i].Key, b.clauses[i].Verb.Writes(), b.clauses[i].Pool)
+		b.NeedMark(&b.clauses[i])
 	}
 	b.toldNeeds = true
 	at.Ahead, at.LastRank, at.Stalled = b.Standing()

@@ -123,7 +123,7 @@ func (t *Table) count(sign, keyBytes int, value []byte, expiry Timer, kind Kind)
 	t.needs += sign * needsOf(keyBytes, len(value))
 	t.bytes += sign * (keyBytes + len(value))
 	if kind.formOf(value) != RemnantForm {
-		t.reserved += sign * (expiry.holdAllowance() + shortAllowance(len(value)))
+		t.reserved += sign * (expiry.holdAllowance() + reserveIn(kind, value) + shortAllowance(len(value)))
 	}
 	if kind != Plain {
 		t.records.count(sign, keyBytes, value, kind)

@@ -30,7 +30,7 @@ type Entry struct {
 	Version    Seq
 	Expiry     Timer
 	Kind       Kind
-	// Guarded is set if only a conditional request may change the key. Only a Plain entry that is present has it: a claim
+	// Guarded is set if only a conditional request may change the key. Only a client's string that is present has it: a claim
 	// is guarded by its form, and a mark's base and intent each have their own.
 	Guarded bool
 	// hash is that of Key, or zero if it has yet to be worked out. Only a change on its way to a table has one,

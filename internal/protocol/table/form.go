@@ -19,6 +19,8 @@ const (
 	ownedReplyForm
 	ownedReservedReplyForm
 	notedMarkForm
+	// ReservingForm is a client's string together with the bytes that it reserves. It is guarded, and has a timer.
+	ReservingForm
 )
 
 // Clients see no key where an entry has one of these forms.
@@ -100,6 +102,9 @@ func (e Entry) Shown() (Entry, bool) {
 		e.Value = e.Value[:0:0]
 	case ClaimForm:
 		e.Value = r.Bytes()
+	case ReservingForm:
+		r.Uint()
+		e.Kind, e.Value = Plain, r.Rest()
 	case PoolForm:
 		e.Value, e.Version, e.Expiry = r.Bytes(), Seq(r.Uint()), 0
 	case markForm, notedMarkForm:

@@ -8,7 +8,7 @@ const (
 	Plain Kind = iota
 	// Saved is the reply of a request that names itself, or the decision of one that spans slots.
 	Saved
-	// Pooled is a pool, a claim, or a part of a pool's sums.
+	// Pooled is a pool, a claim, a part of a pool's sums, or a hold that reserves room.
 	Pooled
 	// Marked is a key that an undecided request checks or will change, together with what the key holds meanwhile.
 	Marked

@@ -123,7 +123,7 @@ var All = []*Spec{
 	{"cas.do", -4, writes, firstKeyAnd(inRequest), casDo},
 	Cancel,
 
-	{"pool.get", 2, reads, oneKey, poolGet},
+	{"pool.get", -2, reads, oneKey, poolGet},
 	{"pool.set", 3, writes, oneKey, poolSet},
 	{"pool.take", -4, writes, twoKeys, poolTake},
 

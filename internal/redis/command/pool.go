@@ -7,10 +7,19 @@ import (
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-var errCapacity = wire.Errorf(wire.Err, "a capacity is an integer from 0 to %d", int64(basket.MaxAmount))
+var (
+	errCapacity = wire.Errorf(wire.Err, "a capacity is an integer from 0 to %d", int64(basket.MaxAmount))
+	errPoolGet  = wire.Errorf(wire.Err, "syntax error: use POOL.GET pool [APPROX]")
+)
 
 func poolGet(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
-	if sums, present := (kv.Pools{Txn: tx}).Sums(args[1]); present {
+	read := kv.Pools.Sums
+	if len(args) == 3 && wire.Is(args[2], "approx") {
+		read = kv.Pools.RoughSums
+	} else if len(args) > 2 {
+		return errPoolGet
+	}
+	if sums, present := read(kv.Pools{Txn: tx}, args[1]); present {
 		writeNumbers(out, sums.Capacity, sums.Held, sums.Sold)
 	} else {
 		out.Null()
@@ -34,9 +43,9 @@ func poolTake(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 		return errorOf(err)
 	}
 	pools := kv.Pools{Txn: tx}
-	if version, left, found := pools.Existing(c.Pool, c.Key, c.Number); found {
+	if version, left, found := pools.Existing(c.Pool, c.Key, c.Number, c.Limit); found {
 		writeNumbers(out, int64(version), left)
-	} else if left, taken := pools.Take(c.Pool, c.Key, c.Number, c.Capacity, participant.Timer(tx, &c)); taken {
+	} else if left, taken := pools.Take(c.Pool, c.Key, c.Number, c.Limit, participant.Timer(tx, &c)); taken {
 		writeNumbers(out, int64(tx.Version()), left)
 	} else {
 		out.Null()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -74,7 +75,7 @@ func (l *leader) checkSums(claims int) {
 func (l *leader) take(claim int) *kv.Txn {
 	l.wait(10 * time.Microsecond)
 	return l.commit(func(tx *kv.Txn) {
-		kv.Pools{Txn: tx}.Take([]byte("p"), strconv.AppendInt(nil, int64(claim), 10), 1, 1<<40, tx.After(time.Hour.Microseconds()))
+		kv.Pools{Txn: tx}.Take([]byte("p"), strconv.AppendInt(nil, int64(claim), 10), 1, basket.Limit{Capacity: 1 << 40}, tx.After(time.Hour.Microseconds()))
 	})
 }
 

@@ -303,7 +303,12 @@ func (m *market) open(n int) {
 		line += " " + m.pick("IFVER $k 0,IFEQ $k $v,SET $k $v,SET $k $v,DEL $k,TAKE $p $c $v OF 4,TAKE $p $c $v OF 4 PX 99999,"+
 			"DEL $c,PERSIST $c,PEXPIRE $c 99999,IFEQ $c $v,IFEQ $p 4,IFVER $p 0,DEL $c TAKE $p $c $v OF 4,"+
 			"IFEQ $k $v SET $k 1,IFEQ $k $v SET $k 2,IFEQ $k $v DEL $k,IFEQ $c $v DEL $c,"+
-			"$own DEL $c,$own PEXPIRE $c 99999,$own DEL $c TAKE $p $c $v OF 4")
+			"$own DEL $c,$own PEXPIRE $c 99999,$own DEL $c TAKE $p $c $v OF 4,"+
+			"TAKE $p $c $v MAX 2,TAKE $p $c $v MAX 4,TAKE $p $c $v MAX 6 PX 99999,$own DEL $c TAKE $p $c $v MAX 5,"+
+			"RESIZE $c $v,$own RESIZE $c 1,$own RESIZE $c 3,$own RESIZE $c 2 MAX 5,INCRBY $k 1,INCRBY $k -1,IFVER $k 0 SET $k $v PX 99999 RESERVE 500")
+	}
+	if _, err := basket.Parse(fields(line)); err != nil {
+		return // It resizes a claim twice.
 	}
 	switch n := m.IntN(12); {
 	case n == 0:
@@ -398,7 +403,7 @@ func TestRequestsAcrossSlotsTakeEffectWholeAtTheirDecisions(t *testing.T) {
 			case event < 80:
 				m.compare(m.leader, m.pick("GET $k,SET $k $v,SET $k $v,DEL $k,GET $c,DEL $c,PERSIST $c,GET $p,DEL $p,"+
 					"SET $k 1 IFEQ $v,DELIFEQ $k $v,DELIFEQ $k $v,DELIFEQ $c $v,CAS.DEL $c latest,"+
-					"POOL.GET $p,POOL.SET $p 4,POOL.TAKE $p $c $v,POOL.TAKE $p $c $v OF 4 PX 99999"))
+					"POOL.GET $p,POOL.SET $p 4,POOL.TAKE $p $c $v,POOL.TAKE $p $c $v OF 4 PX 99999,POOL.TAKE $p $c $v MAX 3,POOL.TAKE $p $c $v MAX 6"))
 			default:
 				m.step(m.live[m.IntN(len(m.live))])
 			}

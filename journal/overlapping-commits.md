@@ -1,6 +1,6 @@
 # Stalled disks, the log and its echo in one call, and commits that overlap
 
-**The problem.** An earlier profile found that a hold spends nearly three commits' time in its node, since it waits for the running sync at both the leader and the followers. It also found reads stalled by disks. There were three steps to try. The first needed no change, the second was built and taken out again, and **the third was not built: commits do not overlap.**
+**The problem.** An earlier profile found that a hold spends nearly three commits' time in its node, since it waits for the running sync at both the leader and the followers. It also found reads stalled by disks. There were three steps to try. The first needed no change, the second is in, and **the third was not built: commits do not overlap.**
 
 All figures are from five nodes of `tutti dev` on 16 cores, with `tutti bench --duration 4s` on 16 others, and one virtual disk. The commits before and after "store: submit a frame and its echo in one call" ran in turn, four times each. A cell has the median and the range, in ms.
 
@@ -18,7 +18,7 @@ In no run was a stalled p99 more than 1.3 times the calm one, for holds or for r
 
 ## The log and its echo in one call
 
-A commit woke a second thread for its [echo](l23-the-end-of-the-log.md), and blocked both in `pwrite` and `fdatasync`. The commit named above submits both writes with `io_submit` and `RWF_DSYNC`, and waits on an eventfd through Go's poller. The bytes, their places, and the rule that both writes end before the commit does are unchanged. So is the format.
+A commit woke a second thread for its [echo](l23-the-end-of-the-log.md), and blocked both in `pwrite` and `fdatasync`. Now `store/queue_linux.go` submits both writes with `io_submit` and `RWF_DSYNC`, and waits on an eventfd through Go's poller. The bytes, their places, and the rule that both writes end before the commit does are unchanged. So is the format.
 
 | | Two threads | One call |
 |---|--:|--:|
@@ -29,8 +29,6 @@ A commit woke a second thread for its [echo](l23-the-end-of-the-log.md), and blo
 | Read p99 at 60,000 | 6.0 (5.4–9.6) | 6.5 (5.0–10.1) |
 | `BenchmarkCommit/1` | 0.31 (0.30–0.33) | 0.27 (0.23–0.28) |
 | CPU seconds of the whole run, with the load and the kernel | 399 (396–400) | 370 (369–372) |
-
-**It is not in the product,** because no test has cut the power under it, and it has had no independent review. The list below describes it as built.
 
 The tails at the full load did not gain, and the worst run was one of the new design's.
 

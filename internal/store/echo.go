@@ -21,7 +21,9 @@ const (
 )
 
 type echo struct {
-	file vfs.File
+	file   vfs.File
+	direct bool
+	queue  queue
 	// next is the offset of the slot with the older echo.
 	next int
 }
@@ -56,7 +58,7 @@ func (e *echo) open(d directory, salt uint64) (newest echoed, err error) {
 			newest, e.next = echoed{h, records}, echoBytes-at
 		}
 	}
-	bypassCache(e.file)
+	e.direct = bypassCache(e.file)
 	return newest, nil
 }
 
@@ -72,8 +74,7 @@ func (e *echo) make(d directory) error {
 	if err := d.sync(); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	bypassCache(file)
-	e.file = file
+	e.file, e.direct = file, bypassCache(file)
 	return nil
 }
 
@@ -89,7 +90,7 @@ func (e *echo) close() error {
 	if e.file == nil {
 		return nil
 	}
-	return e.file.Close()
+	return errors.Join(e.queue.close(), e.file.Close())
 }
 
 // writeWithEcho makes a sealed frame durable. Only one that ends a commit can be acknowledged, and so needs an echo.
@@ -99,13 +100,10 @@ func (h *head) writeWithEcho(f header, buffer []byte, at int) (err error) {
 		return writeAndSync(h.file, buffer, at)
 	}
 	if f.blocks() <= echoBytes {
-		var copying sync.WaitGroup
-		var copyErr error
-		copying.Go(func() { copyErr = writeAndSync(e.file, buffer[:f.blocks()], e.next) })
-		err = writeAndSync(h.file, buffer, at)
-		copying.Wait()
+		// The copy goes first, since the kernel may finish a write that lengthens the log before it takes another.
+		errs := e.queue.writeAndSync([2]write{{e.file, e.direct, buffer[:f.blocks()], e.next}, {h.file, h.direct, buffer, at}})
 		// A want of room is tried again, and must not hide a failure.
-		err = cmp.Or(unlessNoRoom(err), copyErr, err)
+		err = cmp.Or(unlessNoRoom(errs[1]), errs[0], errs[1])
 	} else if err = writeAndSync(h.file, buffer, at); err == nil {
 		h.progressed()
 		receipt := aligned(blockBytes)
@@ -116,4 +114,21 @@ func (h *head) writeWithEcho(f header, buffer []byte, at int) (err error) {
 		e.next = echoBytes - e.next
 	}
 	return err
+}
+
+// write is some bytes for a place in a file. direct says that the file bypasses the cache.
+type write struct {
+	file   vfs.File
+	direct bool
+	bytes  []byte
+	at     int
+}
+
+// writeAndSyncOnThreads is how every system can make two writes at the same time.
+func writeAndSyncOnThreads(writes [2]write) (errs [2]error) {
+	var first sync.WaitGroup
+	first.Go(func() { errs[0] = writeAndSync(writes[0].file, writes[0].bytes, writes[0].at) })
+	errs[1] = writeAndSync(writes[1].file, writes[1].bytes, writes[1].at)
+	first.Wait()
+	return errs
 }

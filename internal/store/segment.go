@@ -75,6 +75,7 @@ const (
 type head struct {
 	*segment // nil until the first write
 	file     vfs.File
+	direct   bool
 	salt     uint64
 	echo     echo
 	// progressed is called after each sync of a commit that another will follow.
@@ -96,9 +97,8 @@ func (h *head) moveTo(d directory, s *segment, used int) error {
 	if err != nil {
 		return err
 	}
-	bypassCache(file)
 	err = h.close()
-	h.segment, h.file = s, file
+	h.segment, h.file, h.direct = s, file, bypassCache(file)
 	h.used, h.spare, h.tailAt = used, noBlock, noBlock
 	return err
 }

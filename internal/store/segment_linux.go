@@ -9,15 +9,17 @@ import (
 
 // bypassCache turns on direct I/O, which makes a write and its sync cheaper. A filesystem that
 // refuses, or that needs larger blocks than the store's, is merely slower.
-func bypassCache(file vfs.File) {
+func bypassCache(file vfs.File) (direct bool) {
 	fd := file.Fd()
 	var stat unix.Statx_t
 	if fd == vfs.InvalidFd || unix.Statx(int(fd), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &stat) != nil || !takesBlocksDirectly(&stat) {
-		return
+		return false
 	}
-	if flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0); err == nil {
-		_, _ = unix.FcntlInt(fd, unix.F_SETFL, flags|unix.O_DIRECT)
+	flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0)
+	if err == nil {
+		_, err = unix.FcntlInt(fd, unix.F_SETFL, flags|unix.O_DIRECT)
 	}
+	return err == nil
 }
 
 // takesBlocksDirectly must be asked, since a file takes the flag even if every write would then fail as misaligned.

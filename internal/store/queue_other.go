@@ -1,0 +1,9 @@
+//go:build !linux || !(amd64 || arm64)
+
+package store
+
+type queue struct{}
+
+func (*queue) writeAndSync(writes [2]write) [2]error { return writeAndSyncOnThreads(writes) }
+
+func (*queue) close() error { return nil }

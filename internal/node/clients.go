@@ -86,6 +86,12 @@ func (n *Node) Routes() *meta.Routes {
 	if routes := n.core.CachedRoutes(); routes != nil {
 		return routes
 	}
+	// After a failover all clients ask at once. One works them out, and the rest wait here and not for the lanes.
+	n.routing.Lock()
+	defer n.routing.Unlock()
+	if routes := n.core.CachedRoutes(); routes != nil {
+		return routes
+	}
 	return locked(n, n.core.Routes)
 }
 

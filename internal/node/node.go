@@ -107,6 +107,8 @@ type Node struct {
 
 	// judging is held by judgeDisk, so that an older verdict never replaces a newer.
 	judging sync.Mutex
+	// routing is held by whoever works out the routes.
+	routing sync.Mutex
 
 	batching batching
 

@@ -54,6 +54,8 @@ type fakeNode struct {
 	passed atomic.Int64
 	// nows counts the readings of that.
 	nows atomic.Int64
+	// routings counts the calls of Routes.
+	routings atomic.Int64
 }
 
 type fakeRequest struct {
@@ -100,7 +102,11 @@ func (n *fakeNode) pending() (count int) {
 func (n *fakeNode) Self() quorum.NodeID      { return self }
 func (n *fakeNode) TimeOfDay() table.Wall    { return fakeTimeOfDay }
 func (n *fakeNode) Incarnation() quorum.Boot { return fakeIncarnation }
-func (n *fakeNode) Meta() *meta.State        { return n.Routes().State }
+
+func (n *fakeNode) Meta() (state *meta.State) {
+	n.with(func() { state = n.routes.State })
+	return state
+}
 
 func (n *fakeNode) Now() mono.Time {
 	n.nows.Add(1)
@@ -108,6 +114,7 @@ func (n *fakeNode) Now() mono.Time {
 }
 
 func (n *fakeNode) Routes() (r *meta.Routes) {
+	n.routings.Add(1)
 	n.with(func() { r = n.routes })
 	return r
 }

@@ -84,12 +84,10 @@ func (s *Server) tellCrowd(out *wire.Output, _ command.Args) *wire.Error {
 	return nil
 }
 
-// namedEnsemble checks the number of an ensemble, and also returns how many there are.
+// namedEnsemble checks the number of an ensemble, and also returns how many there are. A survey calls it for
+// every ensemble, so it must not ask for the routes, which stop all writes while they are worked out.
 func (s *Server) namedEnsemble(number uint64) (ensemble, ensembles int, err *wire.Error) {
-	ensembles = len(s.Backend.Routes().Leaders)
-	if ensembles == 0 {
-		return 0, 0, errNoRoutes
-	}
+	ensembles = s.Backend.Meta().Cluster.Ensembles
 	if number >= uint64(ensembles) {
 		return 0, 0, wire.Errorf(wire.Err, "there is no such ensemble")
 	}

@@ -194,6 +194,9 @@ func TestScan(t *testing.T) {
 	if slices.Sort(want); !slices.Equal(got, want) {
 		t.Errorf("scanned %v, want %v", got, want)
 	}
+	if n := f.node.routings.Load(); n > 0 {
+		t.Errorf("the surveys asked %d times for the routes of all ensembles, which stops a node's writes", n)
+	}
 	for ensemble := range fakeEnsembles {
 		f.node.giveAway(ensemble)
 	}

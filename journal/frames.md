@@ -73,10 +73,30 @@ It read the first version, and showed four bugs, each of which now has a test.
 
 It also found that a reply of 16 MB now holds up the other costly replies of its connection, which is open (S90).
 
+## A survey that stopped a node (R73)
+
+An independent audit ran `scale` on a machine with a load average over 100. With frames it broke promises about time in 3 runs of 3,
+and at b92c884d, just before them, in none of 3. The first guess was that frames suffer when processors are scarce. They do not: on four
+cores of their own the two commits used about the same CPU, but for one function, in which the newer spent 25 times as long.
+
+The audit's load has a `DBSIZE`, which asks about each of 4,096 ensembles. Each question checked its ensemble's number against the routes, and
+a node works all of those out again, under the locks of all its lanes, whenever a leader has changed. While one goroutine had answered the
+questions in a row, few changes fell between them. With a worker for each, hundreds found the routes outdated at once, and each worked them out.
+
+A question now reads the number of ensembles from the metadata, and those who want the routes at once share one reckoning.
+
+```sh
+lab/audit/run -scenario scale -seed 726783 -episodes rolling,grow+kill
+```
+
+| Longest outage, ms | Rolling restart | Growth and a kill | Broken |
+|---|--:|--:|---|
+| Before frames | 567 | 516 | none |
+| With frames | 807 | 3,944 | B7, P31, P62, P68 |
+| Mended, two runs | 388; 496 | 441; 393 | none |
+
 ## What is left
 
-- An independent audit ran `scale` on a machine with a load average over 100. With frames it broke promises about time in 3 runs of 3,
-  and at b92c884d, just before them, in none of 3. No history was illegal. The cause was not found (R73).
 - A node shares its time among connections, and not yet among the callers on one. So a gateway still sorts addresses into groups,
   with connections of their own. A window of bytes for each caller, and a brake that holds one caller, would delete those.
 - A coordinator still asks again for keys that are marked.

@@ -27,11 +27,21 @@ type directory struct {
 func (d directory) join(name string) string { return d.fs.PathJoin(d.path, name) }
 
 func (d directory) openForWrites(name string) (vfs.File, error) {
-	file, err := d.fs.OpenReadWrite(d.join(name), vfs.WriteCategoryUnspecified)
-	if err == nil && d.fs == vfs.Default {
-		file = asSystemFile(file, d.join(name))
+	return d.fs.OpenReadWrite(d.join(name), vfs.WriteCategoryUnspecified)
+}
+
+// directFile is a file of the operating system's that bypasses the cache. Only such a one can be written through a queue.
+type directFile struct {
+	vfs.File
+	path string
+}
+
+// uncached returns an open file, which from now on bypasses the cache if it can.
+func (d directory) uncached(file vfs.File, name string) vfs.File {
+	if bypassCache(file) && d.fs == vfs.Default {
+		return directFile{file, d.join(name)}
 	}
-	return file, err
+	return file
 }
 
 // reopen is openForWrites for a file that must be there. One that was made anew would have no blocks, and no name after a power cut.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -21,9 +20,7 @@ const (
 )
 
 type echo struct {
-	file   vfs.File
-	direct bool
-	queue  queue
+	file vfs.File
 	// next is the offset of the slot with the older echo.
 	next int
 }
@@ -58,7 +55,7 @@ func (e *echo) open(d directory, salt uint64) (newest echoed, err error) {
 			newest, e.next = echoed{h, records}, echoBytes-at
 		}
 	}
-	e.direct = bypassCache(e.file)
+	e.file = d.uncached(e.file, echoName)
 	return newest, nil
 }
 
@@ -74,7 +71,7 @@ func (e *echo) make(d directory) error {
 	if err := d.sync(); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	e.file, e.direct = file, bypassCache(file)
+	e.file = d.uncached(file, echoName)
 	return nil
 }
 
@@ -90,45 +87,28 @@ func (e *echo) close() error {
 	if e.file == nil {
 		return nil
 	}
-	return errors.Join(e.queue.close(), e.file.Close())
+	return e.file.Close()
 }
 
 // writeWithEcho makes a sealed frame durable. Only one that ends a commit can be acknowledged, and so needs an echo.
 func (h *head) writeWithEcho(f header, buffer []byte, at int) (err error) {
-	e := &h.echo
+	e, frame := &h.echo, write{h.file, buffer, at}
 	if e.file == nil || f.part&hasLater != 0 {
-		return writeAndSync(h.file, buffer, at)
+		return h.queue.writeAndSync(frame)[0]
 	}
 	if f.blocks() <= echoBytes {
 		// The copy goes first, since the kernel may finish a write that lengthens the log before it takes another.
-		errs := e.queue.writeAndSync([2]write{{e.file, e.direct, buffer[:f.blocks()], e.next}, {h.file, h.direct, buffer, at}})
+		errs := h.queue.writeAndSync(write{e.file, buffer[:f.blocks()], e.next}, frame)
 		// A want of room is tried again, and must not hide a failure.
 		err = cmp.Or(unlessNoRoom(errs[1]), errs[0], errs[1])
-	} else if err = writeAndSync(h.file, buffer, at); err == nil {
+	} else if err = h.queue.writeAndSync(frame)[0]; err == nil {
 		h.progressed()
 		receipt := aligned(blockBytes)
 		header{first: f.last, last: f.last, part: isReceipt}.seal(receipt, h.salt)
-		err = writeAndSync(e.file, receipt, e.next)
+		err = h.queue.writeAndSync(write{e.file, receipt, e.next})[0]
 	}
 	if err == nil {
 		e.next = echoBytes - e.next
 	}
 	return err
-}
-
-// write is some bytes for a place in a file. direct says that the file bypasses the cache.
-type write struct {
-	file   vfs.File
-	direct bool
-	bytes  []byte
-	at     int
-}
-
-// writeAndSyncOnThreads is how every system can make two writes at the same time.
-func writeAndSyncOnThreads(writes [2]write) (errs [2]error) {
-	var first sync.WaitGroup
-	first.Go(func() { errs[0] = writeAndSync(writes[0].file, writes[0].bytes, writes[0].at) })
-	errs[1] = writeAndSync(writes[1].file, writes[1].bytes, writes[1].at)
-	first.Wait()
-	return errs
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/invariant"
 )
 
-// queue hands the kernel two synced writes in one call (io_submit), and learns of their end through Go's poller.
+// queue hands the kernel synced writes in one call (io_submit), and learns of their end through Go's poller.
 // So no thread is woken to make the second, and none is blocked meanwhile. The zero value is ready for use.
 //
 // Such a write syncs only its own bytes, and not the rest of the file. The kernel has no write of the queue's, except while writeAndSync is running.
@@ -30,9 +30,9 @@ type queue struct {
 	endedFd int
 
 	// The kernel is given the addresses of these, so they must not lie on a stack.
-	requests [2]request
-	list     [2]*request
-	outcomes [2]outcome
+	requests [mostWrites]request
+	list     [mostWrites]*request
+	outcomes [mostWrites]outcome
 }
 
 // request is Linux's struct iocb, for a little-endian machine.
@@ -56,31 +56,31 @@ const (
 	iocbFlagResfd = 1
 )
 
-// writeAndSync makes two writes durable at the same time, and returns when both have ended.
-func (q *queue) writeAndSync(writes [2]write) (errs [2]error) {
+// writeAndSync makes writes durable at the same time, and returns when all have ended.
+func (q *queue) writeAndSync(writes ...write) (errs [mostWrites]error) {
 	for i, w := range writes {
 		// A write through the cache would be made within the call, and so before the other one.
-		file, ok := w.file.(systemFile)
-		if !ok || !w.direct || !q.open(file) {
-			return writeAndSyncOnThreads(writes)
+		file, ok := w.file.(directFile)
+		if !ok || !q.open(file) {
+			return writeAndSyncOnThreads(writes...)
 		}
 		q.requests[i] = request{data: uint64(i), operation: iocbCmdPwrite, writeFlags: unix.RWF_DSYNC, fd: uint32(file.Fd()),
 			buffer: uint64(uintptr(unsafe.Pointer(&w.bytes[0]))), length: uint64(len(w.bytes)), offset: uint64(w.at),
 			flags: iocbFlagResfd, endedFd: uint32(q.endedFd)}
 		q.list[i] = &q.requests[i]
 	}
-	taken, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(q.list)), uintptr(unsafe.Pointer(&q.list)))
+	taken, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(writes)), uintptr(unsafe.Pointer(&q.list)))
 	if errno != 0 {
-		return writeAndSyncOnThreads(writes)
+		return writeAndSyncOnThreads(writes...)
 	}
-	var results [2]int64
+	var results [mostWrites]int64
 	for _, o := range q.await(int(taken)) {
 		results[o.data] = o.result
 	}
 	runtime.KeepAlive(writes)
 	for i, w := range writes {
 		if result := results[i]; result < 0 && syscall.Errno(-result) != syscall.EINTR {
-			errs[i] = &fs.PathError{Op: "write", Path: w.file.(systemFile).path, Err: syscall.Errno(-result)}
+			errs[i] = &fs.PathError{Op: "write", Path: w.file.(directFile).path, Err: syscall.Errno(-result)}
 		} else if result != int64(len(w.bytes)) {
 			errs[i] = writeAndSync(w.file, w.bytes, w.at) // It was not taken, or was cut short.
 		}
@@ -101,7 +101,7 @@ func (q *queue) await(writes int) []outcome {
 }
 
 // open reports whether the queue can be used. The file is one that is open for writes.
-func (q *queue) open(file systemFile) bool {
+func (q *queue) open(file directFile) bool {
 	if q.ended != nil || q.refused {
 		return !q.refused
 	}
@@ -121,7 +121,7 @@ func (q *queue) open(file systemFile) bool {
 
 // heedsFlags submits a write of nothing, with flags that do not exist. An imitation of Linux that took it would
 // ignore the flag that asks for a sync, too.
-func (q *queue) heedsFlags(file systemFile) bool {
+func (q *queue) heedsFlags(file directFile) bool {
 	q.requests[0] = request{operation: iocbCmdPwrite, writeFlags: math.MaxUint32, fd: uint32(file.Fd())}
 	q.list[0] = &q.requests[0]
 	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.list)))

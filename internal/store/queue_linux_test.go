@@ -21,11 +21,11 @@ func TestAQueueSyncsBothWritesAndTellsWhichFailed(t *testing.T) {
 		file, err := dir.openForWrites(name)
 		must(t, err)
 		defer file.Close()
-		writes[i] = write{file, bypassCache(file), aligned(blockBytes), i * blockBytes}
+		writes[i] = write{dir.uncached(file, name), aligned(blockBytes), i * blockBytes}
 	}
 	q := new(queue)
 	defer func() { must(t, q.close()) }()
-	if !writes[0].direct || !q.open(writes[0].file.(systemFile)) {
+	if file, ok := writes[0].file.(directFile); !ok || !q.open(file) {
 		t.Skip("this system has no queue for direct writes")
 	}
 	// A file that is open for reading fails as its write is submitted, and a misaligned write fails afterwards.
@@ -33,7 +33,7 @@ func TestAQueueSyncsBothWritesAndTellsWhichFailed(t *testing.T) {
 	must(t, err)
 	defer readOnly.Close()
 	faults := map[syscall.Errno]func(*write){
-		syscall.EBADF:  func(w *write) { w.file = asSystemFile(readOnly, "file") },
+		syscall.EBADF:  func(w *write) { w.file = directFile{readOnly, "file"} },
 		syscall.EINVAL: func(w *write) { w.at++ },
 	}
 	var round byte
@@ -47,7 +47,7 @@ func TestAQueueSyncsBothWritesAndTellsWhichFailed(t *testing.T) {
 					spoil(&tried[i])
 				}
 			}
-			for i, err := range q.writeAndSync(tried) {
+			for i, err := range q.writeAndSync(tried[:]...) {
 				if q.requests[i].writeFlags != unix.RWF_DSYNC {
 					t.Errorf("write %d did not ask for a sync", i)
 				}

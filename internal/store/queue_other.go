@@ -4,6 +4,8 @@ package store
 
 type queue struct{}
 
-func (*queue) writeAndSync(writes [2]write) [2]error { return writeAndSyncOnThreads(writes) }
+func (*queue) writeAndSync(writes ...write) [mostWrites]error {
+	return writeAndSyncOnThreads(writes...)
+}
 
 func (*queue) close() error { return nil }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -75,7 +74,7 @@ const (
 type head struct {
 	*segment // nil until the first write
 	file     vfs.File
-	direct   bool
+	queue    queue
 	salt     uint64
 	echo     echo
 	// progressed is called after each sync of a commit that another will follow.
@@ -98,7 +97,7 @@ func (h *head) moveTo(d directory, s *segment, used int) error {
 		return err
 	}
 	err = h.close()
-	h.segment, h.file, h.direct = s, file, bypassCache(file)
+	h.segment, h.file = s, d.uncached(file, s.name())
 	h.used, h.spare, h.tailAt = used, noBlock, noBlock
 	return err
 }
@@ -175,30 +174,4 @@ func (h *head) bufferOf(size int) []byte {
 		h.buffer = aligned(min(2*size, maxUnitBytes))
 	}
 	return h.buffer[:size]
-}
-
-// syncingFile is a file that has a cheaper way to do WriteAt and SyncData together.
-type syncingFile interface {
-	writeAndSync(b []byte, at int) error
-}
-
-// writeAndSync starts again if it is interrupted, since a sync that failed may have dropped the write.
-func writeAndSync(file vfs.File, b []byte, at int) error {
-	return uninterrupted(func() error {
-		if file, ok := file.(syncingFile); ok {
-			return file.writeAndSync(b, at)
-		}
-		if _, err := file.WriteAt(b, int64(at)); err != nil {
-			return err
-		}
-		return file.SyncData()
-	})
-}
-
-func uninterrupted(call func() error) error {
-	for {
-		if err := call(); !errors.Is(err, syscall.EINTR) {
-			return err
-		}
-	}
 }

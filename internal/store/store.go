@@ -244,7 +244,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) closeFiles() error {
-	err := errors.Join(s.log.head.close(), s.log.head.echo.close())
+	err := errors.Join(s.log.head.close(), s.log.head.echo.close(), s.log.head.queue.close())
 	if s.witness.File == nil {
 		return err
 	}

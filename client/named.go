@@ -14,6 +14,7 @@ type named struct {
 	// request is set for kindSpan, and several too unless that is a CAS.DO.
 	request *basket.Request
 	several basket.Several
+	usher   Usher
 
 	// The rest is for any other. client is nil until it has been sent, and unknown until a copy has had that outcome.
 	doubt   admission.RetryState

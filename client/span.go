@@ -25,6 +25,8 @@ type Span struct {
 	Group  int
 	Payer  uint32
 	Sender Sender
+	// Usher may be nil.
+	Usher Usher
 }
 
 // Span makes c a call that passes such a command on. Its result is Reply.
@@ -36,7 +38,7 @@ func (c *Call) Span(s Span) {
 		if request.Room = min(s.Room, basket.MaxRoom); s.Sender != nil {
 			request.Caller = s.Sender.Caller()
 		}
-		c.named = &named{request: request, several: several}
+		c.named = &named{request: request, several: several, usher: s.Usher}
 	}
 }
 
@@ -153,20 +155,25 @@ func (d *conductor) proceed(b *batch, steps []basket.Step) {
 	d.paused = d.paused || pauses
 	timed := known && !d.paused && d.trouble == nil && len(result.Versions) > 0 && len(steps) > 0
 	var sender Sender
+	var usher Usher
+	var outlook basket.Outlook
 	if call != nil {
-		sender = call.relay.Sender
+		if sender, usher = call.relay.Sender, call.named.usher; usher != nil {
+			outlook = d.machine.Outlook()
+		}
 	}
 	d.mu.Unlock()
 
+	var held []*stepCall
 	for _, step := range steps {
-		switch s := d.callFor(step, call, sender, b.now); {
-		case s.isCancelled():
-			s.finish(timeout(ErrNotApplied, nil))
-		case step.After > 0:
-			d.client.dispatchAfter(step.After, &s.Call)
-		default:
-			b.dispatch(&s.Call)
+		if s := d.callFor(step, call, sender, b.now); outlook.Holds(&step) {
+			held = append(held, s)
+		} else {
+			s.start(b)
 		}
+	}
+	if usher != nil && d.usher(usher, outlook, held) && outlook.Intent == basket.Refusing {
+		pauses = true // The request that it waits for may need its place.
 	}
 	if call != nil && (known || pauses) {
 		d.client.conductors.queue.leave(b, d, timed)
@@ -199,6 +206,17 @@ func (d *conductor) callFor(step basket.Step, whole *Call, sender Sender, now in
 		s.begin(d.deadline)
 	}
 	return s
+}
+
+func (s *stepCall) start(b *batch) {
+	switch {
+	case s.isCancelled():
+		s.finish(timeout(ErrNotApplied, nil))
+	case s.After > 0:
+		b.client.dispatchAfter(s.After, &s.Call)
+	default:
+		b.dispatch(&s.Call)
+	}
 }
 
 func (d *conductor) ended(s *stepCall) {

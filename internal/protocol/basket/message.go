@@ -234,6 +234,8 @@ type Result struct {
 	// Versions has one for each clause that Writes, though that of an Increment is its key's new value. Found has one for each that Finds.
 	Versions []uint64
 	Found    []Found
+	// Left has what each Take that was tried has left of its pool, or TooFew. It counts undecided takes as made. Only a Vote carries it.
+	Left []int64
 }
 
 // Applied reports whether nothing has failed.
@@ -298,12 +300,20 @@ func (v *Vote) Append(b []byte) []byte {
 	b = v.Turn.append(v.Result.Append(codec.AppendBool(b, v.Busy)))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, v.Stamps), v.Size), v.Copied)
 	b = codec.AppendInt(codec.AppendBool(codec.AppendBool(b, v.Closes), v.Watched), v.Lasts)
-	return codec.AppendInt(v.IfBlind.Append(codec.AppendBool(b, v.Conditional)), v.Spare)
+	b = codec.AppendUint(codec.AppendInt(v.IfBlind.Append(codec.AppendBool(b, v.Conditional)), v.Spare), len(v.Left))
+	for _, left := range v.Left {
+		b = codec.AppendInt(b, left)
+	}
+	return b
 }
 
 func readVote(r *codec.Reader) Vote {
 	const mostBytes = math.MaxInt / MaxSlots
-	return Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes), r.Bool(), r.Bool(), r.Int(), r.Bool(), ReadResult(r), r.Int()}
+	v := Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes), r.Bool(), r.Bool(), r.Int(), r.Bool(), ReadResult(r), r.Int()}
+	for range r.UintUpTo(MaxClauses) {
+		v.Left = append(v.Left, r.Int())
+	}
+	return v
 }
 
 // Saving is how a request's reply is saved under its key. It is zero if the reply is not.

@@ -84,7 +84,7 @@ func run(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) (result basket
 		}
 		if err != nil || !ok {
 			tx.RollBack(before)
-			if result = (basket.Result{Failed: i + 1}); err != nil {
+			if result = (basket.Result{Failed: i + 1, Left: result.Left}); err != nil {
 				result.Error = err.Error()
 			}
 			return result
@@ -155,7 +155,11 @@ func apply(tx *kv.Txn, c *basket.Clause, terms kv.Terms, result *basket.Result) 
 		}
 	case basket.Take:
 		if _, exists := tx.Get(c.Key); !exists {
-			_, ok = kv.Pools{Txn: tx}.Take(c.Pool, c.Key, c.Number, c.Limit, Timer(tx, c))
+			var left int64
+			if left, ok = (kv.Pools{Txn: tx}).Take(c.Pool, c.Key, c.Number, c.Limit, Timer(tx, c)); !ok {
+				left = basket.TooFew
+			}
+			result.Left = append(result.Left, left)
 		}
 	case basket.Resize:
 		ok = w.Resize(c.Key, c.Number, c.Limit)

@@ -1,0 +1,30 @@
+package client
+
+import "github.com/brightgate/tutti/internal/protocol/basket"
+
+// Usher keeps a Span in order with the others of its caller.
+type Usher interface {
+	// Admit is asked before each round of steps that write. It calls answer once, at any time and on any goroutine, and reports
+	// whether it has yet to. If the answer is no, the call ends with ErrNotApplied.
+	Admit(o basket.Outlook, answer func(yes bool)) (waits bool)
+	// HeldUp is told that the request has had to wait for another.
+	HeldUp()
+}
+
+// usher sends the steps that an Outlook holds, if and when they are admitted.
+func (d *conductor) usher(u Usher, o basket.Outlook, held []*stepCall) (waits bool) {
+	if o.HeldUp {
+		u.HeldUp()
+	}
+	return len(held) > 0 && u.Admit(o, func(yes bool) {
+		b := batch{client: d.client, now: d.client.now()}
+		for _, s := range held {
+			if yes {
+				s.start(&b)
+			} else {
+				s.finish(timeout(ErrNotApplied, nil))
+			}
+		}
+		b.flush()
+	})
+}

@@ -1,0 +1,63 @@
+package basket
+
+import "slices"
+
+// Intent is what a round of steps that write is for.
+type Intent uint8
+
+const (
+	// Marking takes the keys, and a pool's units, away from others for a while.
+	Marking Intent = iota + 1
+	// Committing makes the request apply, and Refusing saves its refusal.
+	Committing
+	Refusing
+)
+
+// Outlook is what a Coordinator means to do next, and why. Its sender may delay the steps that it Holds, or end all of them
+// as NotApplied. The request then ends as NotApplied too.
+type Outlook struct {
+	// Intent is zero unless some of the steps write.
+	Intent Intent
+	// Failed is the clause of a refusal, from 1.
+	Failed int
+	// Takes has those that a slot has tried.
+	Takes []TriedTake
+	// HeldUp is set once the request has had to wait for another.
+	HeldUp bool
+}
+
+// TriedTake is how a TAKE clause, which counts from 1, has last fared. Left is as in a Result.
+type TriedTake struct {
+	Clause int
+	Left   int64
+}
+
+// TooFew stands for what is left after a take for which there was not enough.
+const TooFew = -1
+
+// Holds reports whether a step is one of those that the Outlook is of.
+func (o *Outlook) Holds(s *Step) bool { return o.Intent != 0 && s.Writes && !s.Tidies }
+
+// Outlook is for the steps that the Coordinator has just returned.
+func (c *Coordinator) Outlook() (o Outlook) {
+	o.HeldUp = c.setbacks > 0
+	switch at := slices.IndexFunc(c.steps, func(s Step) bool { return s.Writes && !s.Tidies }); {
+	case at < 0 || c.doubted:
+		return o // A decision that may have applied must be sent again.
+	case !c.steps[at].Decides:
+		o.Intent = Marking
+	case c.result.Applied():
+		o.Intent = Committing
+	default:
+		o.Intent, o.Failed = Refusing, c.result.Failed
+	}
+	for i := range c.parts {
+		left := c.parts[i].vote.Left
+		for _, clause := range c.parts[i].clauses {
+			if len(left) > 0 && c.request.Clauses[clause].Verb == Take {
+				o.Takes, left = append(o.Takes, TriedTake{clause + 1, left[0]}), left[1:]
+			}
+		}
+	}
+	return o
+}

@@ -53,5 +53,6 @@ func addInitFlags(flags *pflag.FlagSet, req *admin.InitRequest) {
 	// write, as one simulated seed of 8,000 did. Turn it on if nobody is on call and disks are never restored from
 	// snapshots. See journal/restarts.md.
 	flags.DurationVar(&req.ResumeAfter, "resume-after", 0, resumeAfterUsage)
+	addZoningFlags(flags, &req.Zoning)
 	flags.IntVar(&req.Nodes, "expect", 0, "wait until this many nodes have been found")
 }

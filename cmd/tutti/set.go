@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/brightgate/tutti/internal/admin/operate"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 const (
@@ -16,6 +18,7 @@ const (
 
 func setCommand() *cobra.Command {
 	var healAfter, resumeAfter time.Duration
+	var zoning meta.Zoning
 	cmd := &cobra.Command{
 		Use:   "set",
 		Short: "Change a setting of the cluster",
@@ -25,8 +28,15 @@ func setCommand() *cobra.Command {
 	flags.DurationVar(&healAfter, "heal-after", 0, healAfterUsage)
 	// This is off until it is set. addInitFlags says what it gains and when to use it, and journal/restarts.md says more.
 	flags.DurationVar(&resumeAfter, "resume-after", 0, resumeAfterUsage)
-	cmd.MarkFlagsOneRequired("heal-after", "resume-after")
+	addZoningFlags(flags, &zoning)
+	cmd.MarkFlagsOneRequired("heal-after", "resume-after", "peers-in", "leaders-in")
 	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, _ []string) error {
+		peersIn, leadersIn := ifGiven(flags, "peers-in", &zoning.PeersIn), ifGiven(flags, "leaders-in", &zoning.LeadersIn)
+		if peersIn != nil || leadersIn != nil {
+			if err := o.SetZoning(ctx, peersIn, leadersIn); err != nil {
+				return err
+			}
+		}
 		if flags.Changed("resume-after") {
 			if err := o.SetResumeAfter(ctx, resumeAfter); err != nil {
 				return err
@@ -37,4 +47,23 @@ func setCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+func ifGiven[T any](flags *pflag.FlagSet, name string, value *T) *T {
+	if !flags.Changed(name) {
+		return nil
+	}
+	return value
+}
+
+// Both flags are off because a cluster cannot know where its clients are, or which losses its owner can bear. With zones 20 to 60 ms
+// apart, --leaders-in makes the p99 of a hold from that zone about one round trip to the nearest other. Set it if most sales come from
+// one zone. --peers-in can keep commits within a zone, at the price that its help states. See journal/zones.md.
+func addZoningFlags(flags *pflag.FlagSet, z *meta.Zoning) {
+	flags.Func("peers-in", "keep so many of each ensemble's peers in each zone, as in `east=3,west=2`; losing a zone that has a majority can lose sales; '' leaves it to the cluster",
+		func(text string) (err error) {
+			z.PeersIn, err = meta.ParseQuotas(text)
+			return err
+		})
+	flags.StringVar(&z.LeadersIn, "leaders-in", "", "keep the leaders in this `zone` while it is up; '' spreads them over all")
 }

@@ -25,7 +25,7 @@ Beyond loopback, an --addr without a name shows the cluster that answers and its
 	// --healthy tells whether the cluster can spare another node; there is no gain to measure. It is off because a cluster
 	// that is repairing or moving peers still serves, which is what a monitor asks. Turn it on, with --wait, between the
 	// steps of a rolling restart. See journal/r03-status-ok-without-the-time.md.
-	flags.BoolVar(&options.Healthy, "healthy", false, "exit 0 only if, besides, every peer is caught up, no view is pending, no ensemble is short of peers and, with three zones or more, none has a majority in one")
+	flags.BoolVar(&options.Healthy, "healthy", false, "exit 0 only if, besides, every peer is caught up, no view is pending, no ensemble is short of peers and, peers are where --peers-in says or else, with three zones or more, none has a majority in one")
 	flags.DurationVar(&options.Wait, "wait", 0, "keep asking for up to this long, until the exit status would be 0")
 	return cmd
 }

@@ -39,6 +39,7 @@ type Leaders struct {
 	ResumeAfter time.Duration     `json:"resume_after_ns"`
 	Restoring   uint64            `json:"restoring,string"`
 	Nodes       []address.Address `json:"nodes"`
+	meta.Zoning
 	// Leaders has an index into Nodes for each ensemble. It is empty until they exist.
 	Leaders []int `json:"leaders"`
 	// Closed has the slots that wait for `tutti open`.
@@ -53,7 +54,7 @@ func (s *Server) leaders(*http.Request) (*Leaders, error) {
 	c, index := routes.State.Cluster, map[quorum.NodeID]int{}
 	l := &Leaders{Cluster: c.ID, Ensembles: c.Ensembles, Peers: c.Peers, Restoring: c.Restoring, Time: node.TimeOfDay()}
 	l.Generation, l.Version = routes.State.Name().Generation, node.Gate.Standing().Stamp
-	l.Lease, l.HealAfter, l.ResumeAfter = c.Lease, c.HealAfter, c.ResumeAfter
+	l.Lease, l.HealAfter, l.ResumeAfter, l.Zoning = c.Lease, c.HealAfter, c.ResumeAfter, c.Zoning
 	for _, n := range routes.State.Nodes() {
 		if n.State != meta.Removed {
 			index[n.ID], l.Nodes = len(l.Nodes), append(l.Nodes, address.Of(n))

@@ -47,6 +47,7 @@ type InitRequest struct {
 	Lease       time.Duration `json:"lease_ns"`
 	HealAfter   time.Duration `json:"heal_after_ns"`
 	ResumeAfter time.Duration `json:"resume_after_ns,omitzero"`
+	meta.Zoning
 	// LeastGeneration and Restoring are set by a restore; see meta.Cluster. The generation itself
 	// comes from the founders' clocks.
 	LeastGeneration uint32 `json:"least_generation,omitzero"`
@@ -75,7 +76,7 @@ func (r InitRequest) Settings(id meta.ClusterID) (meta.Cluster, error) {
 	cryptorand.Read(secret[:])
 	return meta.Cluster{
 		ID: id, Secret: secret, Ensembles: r.Ensembles, Peers: r.Peers, Lease: r.Lease, HealAfter: r.HealAfter,
-		ResumeAfter: r.ResumeAfter, Restoring: r.Restoring, Required: r.LeastVersion,
+		ResumeAfter: r.ResumeAfter, Restoring: r.Restoring, Required: r.LeastVersion, Zoning: r.Zoning,
 	}, nil
 }
 
@@ -93,6 +94,7 @@ const (
 	AcceptLoss     Verb = "accept-loss"
 	SetHealAfter   Verb = "set-heal-after"
 	SetResumeAfter Verb = "set-resume-after"
+	SetZoning      Verb = "set-zoning"
 	// ConfirmResumeOff says that a status at revision Seen showed that every node has heard of ResumeAfter 0.
 	ConfirmResumeOff Verb = "confirm-resume-off"
 	FinishRestore    Verb = "finish-restore"
@@ -116,6 +118,9 @@ type Command struct {
 	Seen        meta.Revision       `json:"seen,omitzero"`
 	Backup      uint64              `json:"backup,string,omitzero"`
 	Version     compat.Version      `json:"version,omitzero"`
+	// PeersIn and LeadersIn are, for SetZoning, nil if they are to stay as they are.
+	PeersIn   *meta.Quotas `json:"peers_in,omitzero"`
+	LeadersIn *string      `json:"leaders_in,omitzero"`
 	// Since and Seen are as in root.Fence.
 	Since meta.Revision `json:"since,omitzero"`
 	// Generation is, for AcceptLoss and Open, the newest that the operator saw among the ensembles.
@@ -174,6 +179,8 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 		return root.SetResumeAfter(c.ResumeAfter)
 	case ConfirmResumeOff:
 		return root.ConfirmResumeOff(c.Seen)
+	case SetZoning:
+		return root.SetZoning(c.PeersIn, c.LeadersIn)
 	case SetHealAfter:
 		return root.SetHealAfter(c.HealAfter)
 	}

@@ -89,6 +89,7 @@ type cutResult struct {
 type changeable struct {
 	Revision               meta.Revision
 	HealAfter, ResumeAfter time.Duration
+	meta.Zoning
 }
 
 func (c *changeable) orLater(other *changeable) *changeable {
@@ -219,7 +220,7 @@ func (p *pins) order(ctx context.Context, o cutOrder) (result cutResult, err err
 		return result, err
 	}
 	state := p.node().Meta()
-	result.Settings = &changeable{state.Revision, state.Cluster.HealAfter, state.Cluster.ResumeAfter}
+	result.Settings = &changeable{state.Revision, state.Cluster.HealAfter, state.Cluster.ResumeAfter, state.Cluster.Zoning}
 	result.Generation = state.Name().Generation
 	if pinnedIn > state.Cluster.Generation {
 		result.Generation = max(result.Generation, pinnedIn)

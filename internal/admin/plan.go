@@ -21,6 +21,7 @@ type Plan struct {
 	Nodes     []Load        `json:"nodes"`
 	// Ordered rises whenever an operator plans or cancels moves, chooses leaders, or changes a setting.
 	Ordered meta.Revision `json:"ordered,omitzero"`
+	meta.Zoning
 	// Closed counts the ensembles that wait for an operator to open them.
 	Closed int `json:"closed,omitzero"`
 	// MaxMoves is as in meta.Cluster.
@@ -60,6 +61,7 @@ func (s *Server) plan(*http.Request) (*Plan, error) {
 func planOf(state *meta.State, s root.Summary) *Plan {
 	p := &Plan{Revision: state.Revision, Done: s.Done(), Moves: s.Moves, Ensembles: s.Ensembles, Joint: s.Joint, Handovers: s.Handovers}
 	p.Cluster, p.Ordered, p.MaxMoves = state.Cluster.ID.String(), state.Cluster.Revision, state.Cluster.MaxMoves
+	p.Zoning = state.Cluster.Zoning
 	for e := range state.Ensembles() {
 		if e.Closed {
 			p.Closed++

@@ -36,6 +36,9 @@ type Status struct {
 	Peers      int             `json:"peers"`
 	Lease      string          `json:"lease"`
 	HealAfter  string          `json:"heal_after"`
+	meta.Zoning
+	// LostZone is a zone that is down, and whose peers have been given to the others as far as they may be.
+	LostZone string `json:"lost_zone,omitzero"`
 	// HealingHeldBack is set while too many nodes are down for their peers to be replaced.
 	HealingHeldBack bool `json:"healing_held_back,omitzero"`
 	// ResumeAfter is a duration, or TurningOff. In that case ResumeUnheard names the nodes that are
@@ -44,7 +47,7 @@ type Status struct {
 	ResumeUnheard []string `json:"resume_unheard,omitempty"`
 	Upgrade       Upgrade  `json:"upgrade"`
 	// Available means that every ensemble is serving, the root included, and with dates. Healthy means,
-	// besides, that every peer is caught up and hears the others, no node is stuck or slow, no view is pending, and no list is short or lopsided.
+	// besides, that every peer is caught up and hears the others, no node is stuck or slow, no view is pending, and no list is short, lopsided or misplaced.
 	Available bool `json:"available"`
 	Healthy   bool `json:"healthy"`
 	// Survives is left out if no ensemble has a leader, or the views are not shown or may be old.
@@ -164,7 +167,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	a := &assessment{
 		Status: &Status{
 			Cluster: c.ID.String(), Address: address.OfCluster(state), Revision: state.Revision, Peers: c.Peers, Lease: c.Lease.String(), HealAfter: c.HealAfter.String(),
-			ResumeAfter: c.ResumeAfter.String(), HealingHeldBack: root.HealingHeldBack(state),
+			ResumeAfter: c.ResumeAfter.String(), HealingHeldBack: root.HealingHeldBack(state), Zoning: c.Zoning, LostZone: root.GivenUpZone(state),
 			Confirmed: true, Healthy: true, Ensembles: Totals{Total: c.Ensembles}, Unavailable: []*Outage{}, Elections: []Election{},
 		},
 		state: state, reports: reports,
@@ -207,7 +210,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	a.Returned = describeReturned(returned, next)
 	a.Ensembles.Uncounted = a.Ensembles.Total - a.Ensembles.Serving
 	a.Available = len(a.Unavailable) == 0
-	a.Healthy = a.Healthy && a.Available && a.Survives != nil && !a.Survives.Lopsided && a.Survives.Short+a.Survives.Divided == 0
+	a.Healthy = a.Healthy && a.Available && a.Survives != nil && !a.Survives.Lopsided && a.Survives.Short+a.Survives.Divided+a.Survives.Misplaced == 0
 	// Shorter names first, so that n2 comes before n10.
 	slices.SortFunc(a.Nodes, func(m, n *NodeStatus) int {
 		return cmp.Or(len(m.Name)-len(n.Name), strings.Compare(m.Name, n.Name))

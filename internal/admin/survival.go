@@ -26,8 +26,10 @@ type Survival struct {
 	ClockNodes int `json:"clock_nodes"`
 	// ClockZones has the zones without which too few are.
 	ClockZones []string `json:"clock_zones,omitempty"`
-	// Lopsided means that one zone has most of an ensemble's peers, although there are zones enough to avoid that.
+	// Lopsided means that one zone has most of an ensemble's peers, although there are zones enough to avoid that, and no operator has chosen it.
 	Lopsided bool `json:"lopsided,omitzero"`
+	// Misplaced counts the ensembles whose peers are not where --peers-in and --leaders-in need them.
+	Misplaced int `json:"misplaced,omitzero"`
 	// Short counts the ensembles, but for the root, that have fewer peers than the cluster's settings ask for.
 	Short int `json:"short,omitzero"`
 	// Divided counts the ensembles that have two peers which are caught up, and yet do not hear each other.
@@ -113,7 +115,10 @@ func (s *Survival) add(state *meta.State, v quorum.View, linked links, sound quo
 			s.Crowded = countAgainst(s.Crowded, zone)
 		}
 		hasMost := 2*len(only(v.Old, members.Has)) > len(v.Old)
-		s.Lopsided = s.Lopsided || hasMost && s.Zones >= zonesToSpareOne && len(v.Old) > 1
+		s.Lopsided = s.Lopsided || hasMost && s.Zones >= zonesToSpareOne && len(v.Old) > 1 && state.Cluster.PeersIn == ""
+	}
+	if !v.Founding() && state.Misplaced(v.Old) {
+		s.Misplaced++
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/durable"
 	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -55,6 +56,7 @@ type Settings struct {
 	Lease       time.Duration `json:"lease_ns"`
 	HealAfter   time.Duration `json:"heal_after_ns"`
 	ResumeAfter time.Duration `json:"resume_after_ns"`
+	meta.Zoning
 	// Version is the least at which a cluster can hold the keys.
 	Version compat.Version `json:"cluster_version,omitzero"`
 	// Generation is that of the cluster's name, and so zero unless it has given up data.

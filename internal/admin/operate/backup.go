@@ -47,14 +47,14 @@ func describeCluster(ctx context.Context, o Operator) (*admin.Transfer, *backup.
 	}
 	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers, Closed: cluster.Closed}
 	m.Settings = &backup.Settings{Lease: cluster.Lease, HealAfter: cluster.HealAfter, ResumeAfter: cluster.ResumeAfter, Version: cluster.Version}
-	m.Settings.Generation = cluster.Generation
+	m.Settings.Generation, m.Settings.Zoning = cluster.Generation, cluster.Zoning
 	m.Users, err = o.usersToSave(ctx)
 	return cluster, m, err
 }
 
 // refreshSettings follows a cut, since the node that described the cluster may be cut off from the root.
 func refreshSettings(m *backup.Manifest, cluster *admin.Transfer) {
-	m.Settings.HealAfter, m.Settings.ResumeAfter = cluster.HealAfter, cluster.ResumeAfter
+	m.Settings.HealAfter, m.Settings.ResumeAfter, m.Settings.Zoning = cluster.HealAfter, cluster.ResumeAfter, cluster.Zoning
 }
 
 // warnOfClosedSlots keeps an operator from replaying only what was sold after the backup's time.

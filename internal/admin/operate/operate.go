@@ -86,8 +86,9 @@ func (o Operator) awaitFounding(ctx context.Context) (*admin.Status, error) {
 	}
 	// Peers may still be catching up, so this says only what will last.
 	if s := status.Survives; s != nil && s.Zones > 1 && len(s.Crowded) > 0 {
-		o.say("WARNING: the cluster does not survive the loss of a zone. %s", crowding(s))
+		o.say("WARNING: the cluster does not survive the loss of a zone. %s", crowding(status))
 	}
+	warnOfMajority(o, status.PeersIn)
 	return status, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -30,18 +31,21 @@ func (o RestoreOptions) request(b *backup.Backup) admin.InitRequest {
 	req := o.InitRequest
 	req.Ensembles, req.Peers = cmp.Or(req.Ensembles, b.Ensembles), cmp.Or(req.Peers, b.Peers)
 	req.LeastGeneration, req.Restoring = b.LeastGeneration(), b.ID()
-	inherit := func(flag string, setting *time.Duration, saved time.Duration) {
-		if !o.Given(flag) {
-			*setting = saved
-		}
-	}
 	if saved := b.Settings; saved != nil {
 		req.LeastVersion = saved.Version
-		inherit("lease", &req.Lease, saved.Lease)
-		inherit("heal-after", &req.HealAfter, saved.HealAfter)
-		inherit("resume-after", &req.ResumeAfter, saved.ResumeAfter)
+		inherit(o, "lease", &req.Lease, saved.Lease)
+		inherit(o, "heal-after", &req.HealAfter, saved.HealAfter)
+		inherit(o, "resume-after", &req.ResumeAfter, saved.ResumeAfter)
+		inherit(o, "peers-in", &req.PeersIn, saved.PeersIn)
+		inherit(o, "leaders-in", &req.LeadersIn, saved.LeadersIn)
 	}
 	return req
+}
+
+func inherit[T any](o RestoreOptions, flag string, setting *T, saved T) {
+	if !o.Given(flag) {
+		*setting = saved
+	}
 }
 
 // Restore creates a closed cluster from a backup. Run again, it finishes a restore that was interrupted.
@@ -138,6 +142,8 @@ func sameSettings(cluster *admin.Leaders, req admin.InitRequest) error {
 	compare("lease", cluster.Lease, req.Lease)
 	compare("heal-after", cluster.HealAfter, req.HealAfter)
 	compare("resume-after", cluster.ResumeAfter, req.ResumeAfter)
+	compare("peers-in", strconv.Quote(string(cluster.PeersIn)), strconv.Quote(string(req.PeersIn)))
+	compare("leaders-in", strconv.Quote(cluster.LeadersIn), strconv.Quote(req.LeadersIn))
 	if len(begunWith) > 0 {
 		return fmt.Errorf("the cluster that is being restored has other settings, and nothing has been changed. Give %s to go on with it, or restore onto new nodes", strings.Join(begunWith, " "))
 	}

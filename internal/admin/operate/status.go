@@ -78,6 +78,8 @@ func (o Operator) await(ctx context.Context, options StatusOptions) (status *adm
 			err = errors.New("not every ensemble is serving")
 		case options.Healthy && status.Survives != nil && status.Survives.Lopsided:
 			err = errors.New("every ensemble is serving, but one zone has most of the peers of some")
+		case options.Healthy && status.Survives != nil && status.Survives.Misplaced > 0:
+			err = errors.New("every ensemble is serving, but some have peers that are not where --peers-in and --leaders-in need them")
 		case options.Healthy && status.Survives != nil && status.Survives.Short > 0:
 			err = errors.New("every ensemble is serving, but some have too few peers")
 		case options.Healthy && status.Survives != nil && status.Survives.Divided > 0 && status.Ensembles.Degraded == 0:
@@ -102,7 +104,7 @@ func (o Operator) printSummary(s *admin.Status) {
 		verdict = "NOT FULLY AVAILABLE"
 	} else if s.Ensembles.Full > 0 {
 		verdict = fmt.Sprintf("serving, but FULL: %d ensembles refuse new keys", s.Ensembles.Full)
-	} else if s.Survives != nil && (s.Survives.Lopsided || s.Survives.Short > 0) {
+	} else if s.Survives != nil && (s.Survives.Lopsided || s.Survives.Short > 0 || s.Survives.Misplaced > 0 && s.Ensembles.Moving+s.Ensembles.Queued == 0) {
 		verdict = "serving, but NOT HEALTHY"
 	} else if !s.Healthy {
 		verdict = "serving, but not yet healthy"
@@ -143,6 +145,12 @@ func (o Operator) printSummary(s *admin.Status) {
 	}
 	o.say("  keys       %s", keysIn(e))
 	o.say("  settings   %s, lease %s, healing %s", count(s.Peers, "peer"), s.Lease, healing(s.HealAfter))
+	if s.Zoning != (meta.Zoning{}) {
+		o.say("             %s", zoning(s.Zoning))
+	}
+	if s.LostZone != "" {
+		o.say("             zone %s is LOST, and the others stand in for it as far as they may; its peers move back when it returns", s.LostZone)
+	}
 	if s.HealingHeldBack {
 		o.say("             healing is HELD BACK, since at least three nodes and a fifth of all are down; start them again")
 	}

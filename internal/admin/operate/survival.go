@@ -39,7 +39,10 @@ func (o Operator) printSurvival(status *admin.Status) {
 		o.say("             Dates (EXAT, PXAT) would be refused without %s more: start or remove the nodes that are down.", count(s.ClockNodes+1, "node"))
 	}
 	if s.Zones > 1 && len(s.Crowded) > 0 {
-		o.say("             %s", crowding(s))
+		o.say("             %s", crowding(status))
+	}
+	if s.Misplaced > 0 && status.Ensembles.Moving+status.Ensembles.Queued == 0 && status.LostZone == "" {
+		o.say("             The peers of %s are not in the zones that were chosen. Start any nodes that those lack, and then: tutti rebalance", count(s.Misplaced, "ensemble"))
 	}
 	if s.Divided > 0 {
 		o.say("             Some peers of %s do not hear each other.", count(s.Divided, "ensemble"))
@@ -50,7 +53,11 @@ func (o Operator) printSurvival(status *admin.Status) {
 }
 
 // crowding says which zones have too many of an ensemble's peers, and what would cure that.
-func crowding(s *admin.Survival) string {
+func crowding(status *admin.Status) string {
+	s := status.Survives
+	if status.PeersIn != "" {
+		return fmt.Sprintf("Too few peers are outside %s. --peers-in is %s.", zones(s.Crowded), status.PeersIn)
+	}
 	return fmt.Sprintf("Too few peers are outside %s. It takes three zones or more, with enough nodes in each that none has half of an ensemble; "+
 		"start any that are missing, and then: tutti rebalance", zones(s.Crowded))
 }

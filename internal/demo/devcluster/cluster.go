@@ -175,7 +175,7 @@ func (c *Cluster) Init(ctx context.Context) error {
 	}
 	args := []string{"init", "--addr", hosts(c.Live())}
 	if c.cfg.Backup != "" {
-		args = append([]string{"restore", c.cfg.Backup}, args[1:]...)
+		args = append([]string{"restore", c.cfg.Backup, "--peers-in=", "--leaders-in="}, args[1:]...)
 		if peers != 0 && peers < quorum.MinToExcuse {
 			args = append(args, "--resume-after", "0") // The backup's setting would be refused.
 		}

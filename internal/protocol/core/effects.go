@@ -36,6 +36,7 @@ func (e *effects) Learned(news []meta.Record) {
 	c := e.core()
 	// The root goes by the metadata, so the frames that carry its records must not lag behind that.
 	c.cfg.Gate.UseIfStamped(c.gossip.State().Cluster.Version)
+	leadersIn := c.Meta().Cluster.LeadersIn
 	c.state.Store(c.gossip.State())
 	c.env.ResumeAfter = c.Meta().Cluster.ResumeAfter
 	c.env.LastLoss.Store(c.Meta().Name().Generation)
@@ -51,6 +52,9 @@ func (e *effects) Learned(news []meta.Record) {
 				h.mu.Lock()
 				h.noteOpening(c.Meta())
 				h.mu.Unlock()
+			}
+			if rec.LeadersIn != leadersIn {
+				c.neighboursChanged()
 			}
 		}
 	}

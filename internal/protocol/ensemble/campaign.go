@@ -6,7 +6,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
-	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -283,7 +282,7 @@ func (c *campaign) dropLatePromises() {
 func (c *campaign) standOrGiveWay() {
 	p, env := c.peer, c.peer.env
 	bestID := env.Self
-	for id := range meta.Succession(p.id, p.members, p.preferred) {
+	for id := range p.succession() {
 		if c.ballots[bestID].mark.Less(c.ballots[id].mark) && !env.neighbour(id).Aside {
 			bestID = id
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
@@ -105,6 +106,8 @@ type Host struct {
 	Self   quorum.NodeID
 	Boot   quorum.Boot
 	Leases *lease.View
+	// Meta returns the node's metadata.
+	Meta func() *meta.State
 
 	// KnowsTime is set if Wall is zero only for a moment, until the node's next tick.
 	KnowsTime bool

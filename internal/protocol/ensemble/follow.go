@@ -1,10 +1,10 @@
 package ensemble
 
 import (
+	"iter"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/succession"
 )
@@ -116,11 +116,16 @@ func (f *following) candidate() (quorum.NodeID, mono.Time) {
 	return id, until
 }
 
+// succession yields the members in their fixed order.
+func (p *Peer) succession() iter.Seq[quorum.NodeID] {
+	return p.env.Meta().Succession(p.id, p.members, p.preferred)
+}
+
 // field returns what the succession knows of the members.
 func (f *following) field() succession.Field {
 	p := f.peer
 	field := succession.Field{Members: make([]succession.Member, 0, len(p.members)), Desperate: p.desperate(p.env)}
-	for id := range meta.Succession(p.id, p.members, p.preferred) {
+	for id := range p.succession() {
 		field.Members = append(field.Members, succession.Member{ID: id, Neighbour: p.env.neighbour(id), Stays: p.stays(id)})
 	}
 	return field

@@ -90,8 +90,8 @@ const longestCatchUp = 100
 // catchesUpUntil returns how long a handover that only evens out the leaders should wait. Repairs stop the whole of the
 // heir's node for milliseconds at a time, which no client notices until it leads.
 func (h *handover) catchesUpUntil(heir quorum.NodeID) mono.Time {
-	p, env := h.lead.peer, h.lead.peer.env
-	if heir != p.preferred || h.cost(heir) != leisurelyCost || h.rescuer() != 0 {
+	env := h.lead.peer.env
+	if h.cost(heir) != leisurelyCost || h.rescuer() != 0 {
 		return 0
 	}
 	period := env.Leases.Period()
@@ -173,14 +173,31 @@ func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
 	if fullUntil != 0 {
 		return 0, fullUntil
 	}
-	if p.preferred == env.Self || !h.ready(p.preferred) || !p.stays(p.preferred) {
+	heir := h.rightfulHeir()
+	if heir == 0 {
 		return 0, mono.Never
 	}
-	settled := max(env.Leases.FitSince(p.preferred).Add(env.settling()), h.doubtedUntil(p.preferred))
+	settled := max(env.Leases.FitSince(heir).Add(env.settling()), h.doubtedUntil(heir))
 	if env.Now < settled {
 		return 0, settled
 	}
-	return p.preferred, 0
+	return heir, 0
+}
+
+// rightfulHeir returns a member that is ready, and has a better claim than this leader, or zero. The best
+// claim is to be in the leaders' zone, and the next to be preferred.
+func (h *handover) rightfulHeir() quorum.NodeID {
+	p := h.lead.peer
+	state, self := p.env.Meta(), p.env.Self
+	for id := range p.succession() {
+		if id == self {
+			break
+		}
+		if (id == p.preferred || state.InLeadersZone(id) && !state.InLeadersZone(self)) && h.ready(id) && p.stays(id) {
+			return id
+		}
+	}
+	return 0
 }
 
 // bestHeir returns the heir for a leader that must leave, or zero. It takes the member that is
@@ -190,7 +207,7 @@ func (h *handover) bestHeir(eligible func(quorum.NodeID) bool) quorum.NodeID {
 	p := h.lead.peer
 	var best, incoming quorum.NodeID
 	leastDoubt := mono.Never
-	for id := range meta.Succession(p.id, p.members, p.preferred) {
+	for id := range p.succession() {
 		if !eligible(id) {
 			continue
 		}

@@ -41,6 +41,7 @@ func drawRecord(t *rapid.T, at Revision) Record {
 		Revision: at, ID: 7, Secret: Secret{1, 31: byte(n)}, Ensembles: 10 * n, Peers: n, Lease: time.Second,
 		Generation: uint32(id), HealAfter: time.Duration(n - 1), ResumeAfter: time.Duration(n), MaxMoves: n + id, Restoring: uint64(n * id),
 		Version: compat.Base + compat.Version(id), Required: compat.Base + compat.Version(id+n%2),
+		Zoning: Zoning{PeersIn: Quotas(rapid.String().Draw(t, "quotas")), LeadersIn: rapid.String().Draw(t, "zone")},
 	}
 }
 

@@ -71,6 +71,7 @@ type Cluster struct {
 	ResumeTurningOff bool
 	// MaxMoves is how many ensembles may be changing their views at once; zero picks a default.
 	MaxMoves int
+	Zoning
 	// Nodes use the formats of Version, and no release may run that does not know Required. They differ, with
 	// Required ahead, only while an upgrade is being finalized.
 	Version, Required compat.Version
@@ -126,8 +127,26 @@ type Node struct {
 	Awaited bool
 	// Aside is set while the node says that it is set aside as slow.
 	Aside bool
+	// Displaced is set once its peers have been moved away in the loss of its zone, and until it is given peers again.
+	Displaced bool
+	// Gathers is set while an operator's choice of the node as a leader stands, however busy that makes it.
+	Gathers bool
+	// Room is as the node has last reported, and zero if it has no limit.
+	Room Room
 	// Versions is as the node has last reported. It is below compat.Base until the node has run a release that knows that.
 	Versions compat.Standing
+}
+
+// Room is roughly how many bytes of keys a node can take before it is full, and how many each of its peers needs on average.
+// Neither changes much as peers come and go.
+type Room struct{ Limit, PerPeer int64 }
+
+func (room Room) append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendInt(b, room.Limit), room.PerPeer)
+}
+
+func readRoom(r *codec.Reader) Room {
+	return Room{Limit: r.Int(), PerPeer: r.Int()}
 }
 
 // Ensemble is the record of one ensemble, or of the root.
@@ -154,6 +173,8 @@ const (
 	closedTag = 'E'
 	// versionedTag likewise takes the place of clusterTag, and is followed by the versions. Older releases stored bodies without it.
 	versionedTag = 'C'
+	// zonedTag is versionedTag with the Zoning after the versions.
+	zonedTag = 'Z'
 )
 
 // Key implements Record.
@@ -189,8 +210,11 @@ func ReadRecord(r *codec.Reader) Record {
 		rec = new(Users)
 	case ensembleTag, closedTag:
 		rec = &Ensemble{Closed: tag == closedTag}
-	case versionedTag:
-		rec = &Cluster{Version: max(compat.Version(r.Byte()), compat.Base), Required: max(compat.Version(r.Byte()), compat.Base)}
+	case versionedTag, zonedTag:
+		c := &Cluster{Version: max(compat.Version(r.Byte()), compat.Base), Required: max(compat.Version(r.Byte()), compat.Base)}
+		if rec = c; tag == zonedTag {
+			c.Zoning = Zoning{PeersIn: Quotas(r.Text()), LeadersIn: r.Text()}
+		}
 	default:
 		r.Require(tag == clusterTag)
 		rec = &Cluster{Version: compat.Base, Required: compat.Base}
@@ -201,7 +225,8 @@ func ReadRecord(r *codec.Reader) Record {
 }
 
 func (c *Cluster) appendBody(b []byte) []byte {
-	b = append(b, versionedTag, byte(c.Version), byte(c.Required))
+	b = append(b, zonedTag, byte(c.Version), byte(c.Required))
+	b = codec.AppendBytes(codec.AppendBytes(b, string(c.PeersIn)), c.LeadersIn)
 	b = codec.AppendBytes(codec.AppendFixed(b, c.ID), c.Secret[:])
 	b = codec.AppendUint(codec.AppendUint(b, c.Ensembles), c.Peers)
 	b = codec.AppendUint(codec.AppendInt(b, c.Lease), c.Generation)
@@ -239,7 +264,16 @@ const (
 	asideBit
 	// versionsBit says that the node's versions follow. Older releases stored records without them.
 	versionsBit
+	displacedBit
+	gathersBit
+	// roomBit likewise says that its room follows.
+	roomBit
 )
+
+func (n *Node) conditions() map[int]*bool {
+	return map[int]*bool{downBit: &n.Down, overfullBit: &n.Overfull, shunnedBit: &n.Shunned, awaitedBit: &n.Awaited, asideBit: &n.Aside,
+		displacedBit: &n.Displaced, gathersBit: &n.Gathers}
+}
 
 func (n *Node) appendBody(b []byte) []byte {
 	b = codec.AppendFixed(append(b, nodeTag), n.ID)
@@ -247,23 +281,13 @@ func (n *Node) appendBody(b []byte) []byte {
 		b = codec.AppendBytes(b, s)
 	}
 	b = codec.AppendUint(b, n.ReplacementState)
-	conditions := 0
-	if n.Down {
-		conditions |= downBit
+	conditions := versionsBit | roomBit
+	for bit, holds := range n.conditions() {
+		if *holds {
+			conditions |= bit
+		}
 	}
-	if n.Overfull {
-		conditions |= overfullBit
-	}
-	if n.Shunned {
-		conditions |= shunnedBit
-	}
-	if n.Awaited {
-		conditions |= awaitedBit
-	}
-	if n.Aside {
-		conditions |= asideBit
-	}
-	return n.Versions.Append(codec.AppendUint(codec.AppendUint(b, n.State), conditions|versionsBit))
+	return n.Room.append(n.Versions.Append(codec.AppendUint(codec.AppendUint(b, n.State), conditions)))
 }
 
 func (n *Node) readBody(r *codec.Reader) {
@@ -271,14 +295,15 @@ func (n *Node) readBody(r *codec.Reader) {
 	n.Name, n.Zone, n.ClientAddr, n.PeerAddr, n.HTTPAddr = r.Text(), r.Text(), r.Text(), r.Text(), r.Text()
 	n.ReplacementState = NodeState(r.UintUpTo(int(Leaving)))
 	n.State = NodeState(r.UintUpTo(int(Removed)))
-	conditions := r.UintUpTo(downBit | overfullBit | shunnedBit | awaitedBit | asideBit | versionsBit)
-	n.Down = conditions&downBit != 0
-	n.Overfull = conditions&overfullBit != 0
-	n.Shunned = conditions&shunnedBit != 0
-	n.Awaited = conditions&awaitedBit != 0
-	n.Aside = conditions&asideBit != 0
+	conditions := r.UintUpTo(2*roomBit - 1)
+	for bit, holds := range n.conditions() {
+		*holds = conditions&bit != 0
+	}
 	if conditions&versionsBit != 0 {
 		n.Versions = compat.ReadStanding(r)
+	}
+	if conditions&roomBit != 0 {
+		n.Room = readRoom(r)
 	}
 	r.Require(n.ID != 0)
 }

@@ -33,6 +33,19 @@ func Succession(id quorum.EnsembleID, members quorum.List, preferred quorum.Node
 	}
 }
 
+// Succession is the function of that name, with the members in the leaders' zone before all others.
+func (s *State) Succession(id quorum.EnsembleID, members quorum.List, preferred quorum.NodeID) iter.Seq[quorum.NodeID] {
+	return func(yield func(quorum.NodeID) bool) {
+		for _, inZone := range [...]bool{true, false} {
+			for m := range Succession(id, members, preferred) {
+				if s.InLeadersZone(m) == inZone && !yield(m) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Routes is where one node would send clients, at one moment. It is immutable.
 type Routes struct {
 	State *State

@@ -12,8 +12,8 @@ import (
 
 // foundInCells returns the lists of count new ensembles. Neighbouring slots land in different cells.
 func (f Fleet) foundInCells(count int) []quorum.List {
-	limit := f.zoneLimit(false)
-	cells := f.cells(count, limit)
+	rule := f.zoneRule(false)
+	cells := f.cells(count, rule)
 	dealt := make([][]int, len(cells))
 	for e := range count {
 		// It goes to the cell whose nodes will then have the least.
@@ -28,7 +28,7 @@ func (f Fleet) foundInCells(count int) []quorum.List {
 	lists := make([]quorum.List, count)
 	for i, cell := range cells {
 		empty := make([]quorum.List, len(dealt[i]))
-		p := newPlanner(cell, empty, limit)
+		p := newPlanner(cell, empty, rule)
 		p.found()
 		p.even()
 		for j, list := range p.lists(empty) {
@@ -38,27 +38,37 @@ func (f Fleet) foundInCells(count int) []quorum.List {
 	return lists
 }
 
-// cells divides the open nodes into as many cells as can each be even within the zone limit, up to most. There is at least one.
-func (f Fleet) cells(most, zoneLimit int) []Fleet {
-	open := slices.DeleteFunc(slices.Clone(f.Nodes), func(n Node) bool { return n.Role != Open })
+// cells divides the open nodes into as many cells as can each be even within the rule, up to most. There is at least one.
+func (f Fleet) cells(most int, rule zoneRule) []Fleet {
+	open := slices.DeleteFunc(slices.Clone(f.Nodes), func(n Node) bool { return n.Role != Open || rule.limitOf(n.Zone) == 0 })
 	slices.SortStableFunc(open, func(a, b Node) int { return cmp.Compare(a.Zone, b.Zone) })
 	for count := min(len(open)/max(f.Peers, fewestNeighbours+1), most); count > 1; count-- {
 		cells := slices.Repeat([]Fleet{{Peers: f.Peers}}, count)
 		for i, n := range open {
 			cells[i%count].Nodes = append(cells[i%count].Nodes, n)
 		}
-		if !slices.ContainsFunc(cells, func(cell Fleet) bool { return cell.largestZone()*f.Peers > zoneLimit*len(cell.Nodes) }) {
+		if !slices.ContainsFunc(cells, func(cell Fleet) bool { return !cell.isCell(rule) }) {
 			return cells
 		}
 	}
 	return []Fleet{f}
 }
 
-func (f Fleet) largestZone() (nodes int) {
+// isCell reports whether the nodes can hold lists by themselves, and evenly, unless quotas make the zones uneven anyway.
+func (f Fleet) isCell(rule zoneRule) bool {
 	sizes := map[string]int{}
 	for _, n := range f.Nodes {
 		sizes[n.Zone]++
-		nodes = max(nodes, sizes[n.Zone])
 	}
-	return nodes
+	for zone, quota := range rule.quotas {
+		if sizes[zone] < quota {
+			return false
+		}
+	}
+	for _, size := range sizes {
+		if rule.quotas == nil && size*f.Peers > rule.limit*len(f.Nodes) {
+			return false
+		}
+	}
+	return rule.leaders == "" || sizes[rule.leaders] > 0
 }

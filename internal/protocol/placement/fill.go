@@ -19,7 +19,7 @@ func (p *planner) found() {
 		}
 		set, count := unplaced, len(unplaced.ensembles)
 		for range min(p.peers, len(p.open)) {
-			set = p.apply(move{set: set, to: p.emptiest(set), count: count})
+			set = p.apply(move{set: set, to: p.emptiest(set, nil), count: count})
 		}
 	}
 }
@@ -30,8 +30,8 @@ func (p *planner) awaited(h *host) bool { return p.awaitsSlow && h.Slow }
 
 // emptiest returns the open host outside a copyset that has the least of its share, in whole
 // seats, and, of equals, the least in common with the members. It keeps the zone limit if any
-// host does: a list in too few zones is better than a short one. After that, it spares slow hosts.
-func (p *planner) emptiest(set *copyset) *host {
+// host does: a list in too few zones is better than a short one. After that, it spares those that have no room, and then slow ones.
+func (p *planner) emptiest(set *copyset, from *host) *host {
 	var best *host
 	var bestFits bool
 	var bestFill float64
@@ -44,10 +44,13 @@ func (p *planner) emptiest(set *copyset) *host {
 		if p.spared(h) {
 			fill += float64(p.ensembles + 1) // No other host can be as full.
 		}
+		if h.load >= h.most {
+			fill += 2 * float64(p.ensembles+1)
+		}
 		if bestFits && (fill > bestFill || fill == bestFill && bestCommon == 0) || slices.Contains(set.members, h) {
 			continue
 		}
-		fits, common := p.fits(set, nil, h), 0
+		fits, common := p.fits(set, from, h), 0
 		for _, m := range set.members {
 			common += int(m.shared[h.index])
 		}
@@ -85,10 +88,11 @@ func (p *planner) vacateLeavers() {
 	for _, g := range groups {
 		set := g.set
 		for range min(p.spare(set), len(set.members)) {
-			leaver := slices.MaxFunc(set.members, func(a, b *host) int { return int(a.Role) - int(b.Role) })
-			if leaver.Role < Leaving {
+			leavers := slices.DeleteFunc(slices.Clone(set.members), func(h *host) bool { return !h.leaves() })
+			if len(leavers) == 0 {
 				break
 			}
+			leaver := slices.MaxFunc(leavers, func(a, b *host) int { return int(a.Role) - int(b.Role) })
 			set = p.apply(move{set: set, from: leaver, count: g.count})
 		}
 	}
@@ -109,7 +113,7 @@ func (p *planner) vacateExtraSeats() {
 	}
 }
 
-// vacateCrowdedZones empties the seats by which a zone exceeds its limit, fullest host
+// vacateCrowdedZones empties the seats that are in the wrong zone, fullest host
 // first, wherever a host of another zone can take them.
 func (p *planner) vacateCrowdedZones() {
 	for i := 0; i < len(p.sets); i++ {
@@ -128,12 +132,10 @@ func (p *planner) vacateCrowdedZones() {
 func (p *planner) crowder(set *copyset) *host {
 	var worst *host
 	for _, h := range set.members {
-		if h.Role == Open && set.inZone(h.zone, nil) > p.zoneLimit && (worst == nil || h.load > worst.load) {
+		takes := func(other *host) bool { return !p.awaited(other) && p.fits(set, h, other) }
+		if h.Role == Open && p.misplaced(set, h) && (worst == nil || h.load > worst.load) && slices.ContainsFunc(p.open, takes) {
 			worst = h
 		}
-	}
-	if worst == nil || !slices.ContainsFunc(p.open, func(h *host) bool { return !p.awaited(h) && p.fits(set, worst, h) }) {
-		return nil
 	}
 	return worst
 }
@@ -150,22 +152,25 @@ func (p *planner) fill() {
 
 func (p *planner) fillSet(set *copyset) {
 	for len(set.ensembles) > 0 && len(set.members) < p.peers && p.spare(set) > 0 {
-		best := p.cheapestFiller(set, p.shortlist(p.open, set.members))
+		best := p.cheapestFiller(set, nil)
 		if best.count == 0 {
-			best = p.cheapestFiller(set, p.open)
-		}
-		if best.count == 0 {
-			best = move{set: set, to: p.emptiest(set), count: min(len(set.ensembles), ceilDiv(p.setSize, 4))}
+			best = move{set: set, to: p.emptiest(set, nil), count: min(len(set.ensembles), ceilDiv(p.setSize, 4))}
 		}
 		p.fillSet(p.apply(best))
 	}
 }
 
-func (p *planner) cheapestFiller(set *copyset, hosts []*host) move {
+// cheapestFiller returns the best move of a seat, which may be vacant, to a host that is within its band, if there is one.
+func (p *planner) cheapestFiller(set *copyset, from *host) move {
 	var best choice
-	for _, h := range hosts {
-		if h.load < h.high && !p.spared(h) && p.fits(set, nil, h) {
-			best.offer(move{set: set, to: h, count: min(len(set.ensembles), p.setSize, h.high-h.load)})
+	for _, hosts := range [...][]*host{p.shortlist(p.open, set.members), p.open} {
+		for _, h := range hosts {
+			if h.load < h.high && !p.spared(h) && p.fits(set, from, h) {
+				best.offer(move{set, from, h, min(len(set.ensembles), p.setSize, h.high-h.load)})
+			}
+		}
+		if best.count > 0 {
+			break
 		}
 	}
 	return best.move

@@ -10,8 +10,8 @@ import (
 const leaderSlack = 0.04
 
 // Leaders returns the member of each list that should lead it, changing few of the current
-// choices, which may be zero. Leaderships are even over the nodes that are staying, as far
-// as the lists allow. No list may be empty.
+// choices, which may be zero. Leaderships are even over the nodes that are staying, or those
+// of them in the leaders' zone, as far as the lists allow. No list may be empty.
 func (f Fleet) Leaders(lists []quorum.List, current []quorum.NodeID) []quorum.NodeID {
 	b, index := newBallot(f, lists)
 	for e, id := range current {
@@ -73,22 +73,29 @@ func newBallot(f Fleet, lists []quorum.List) (*ballot, map[quorum.NodeID]int) {
 	b.stands = make([]bool, len(f.Nodes))
 	all := make([]int, 0, len(lists)*f.Peers)
 	for _, list := range lists {
-		// Leaving nodes stand only where there is nobody else, and gone ones last of all.
+		best := f.unfitness(index[slices.MinFunc(list, func(a, b quorum.NodeID) int { return f.unfitness(index[a]) - f.unfitness(index[b]) })])
 		start := len(all)
-		for worst := Fixed; worst <= Gone && len(all) == start; worst++ {
-			for _, id := range list {
-				if i := index[id]; f.Nodes[i].Role <= worst {
-					all = append(all, i)
-					if !b.stands[i] {
-						b.stands[i] = true
-						b.standing++
-					}
+		for _, id := range list {
+			if i := index[id]; f.unfitness(i) == best {
+				all = append(all, i)
+				if !b.stands[i] {
+					b.stands[i] = true
+					b.standing++
 				}
 			}
 		}
 		b.candidates = append(b.candidates, all[start:])
 	}
 	return b, index
+}
+
+// unfitness ranks a node, by its index. Those outside the leaders' zone stand only where there is nobody else, then leaving ones, and gone ones last of all.
+func (f Fleet) unfitness(i int) int {
+	n := f.Nodes[i]
+	if n.Role <= Fixed && (f.LeadersIn == "" || n.Zone == f.LeadersIn) {
+		return 0
+	}
+	return int(max(n.Role, Fixed))
 }
 
 func (b *ballot) assign(e, node int) {

@@ -11,6 +11,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -24,6 +25,8 @@ const (
 	Fixed
 	// Leaving nodes have their peers replaced, wherever there is a node to replace them with.
 	Leaving
+	// Away nodes may return. They have their peers replaced only where another node fits the zones' limits.
+	Away
 	// Gone nodes are like Leaving ones, but come first when replacements are scarce.
 	Gone
 )
@@ -35,28 +38,36 @@ type Node struct {
 	Role Role
 	// Slow makes an open node the last resort for a seat that must be filled, and Rebalance gives it no other. Found ignores it.
 	Slow bool
+	// Room is how many peers it can hold, or zero if there is no limit.
+	Room int
 }
+
+func (n Node) leaves() bool { return n.Role == Leaving || n.Role == Gone }
 
 // Fleet is the nodes to plan for. It must include every member of the lists given to it.
 type Fleet struct {
 	Nodes []Node
 	// Peers is the length that lists should have, if there are enough nodes.
 	Peers int
+	meta.Zoning
+	// LostZone, unless it is empty, is a zone whose quota the others are to stand in for.
+	LostZone string
 }
 
 // Found returns the lists of count new ensembles. They are empty if no node is open.
 func (f Fleet) Found(count int) []quorum.List {
 	lists := f.foundInCells(count)
-	p := newPlanner(f, lists, f.zoneLimit(false))
+	p := newPlanner(f, lists, f.zoneRule(false))
 	p.even()
 	return p.lists(lists)
 }
 
-// Repair replaces the members that are leaving and fills short lists, and moves nothing
+// Repair replaces the members that are leaving or away, and fills short lists, and moves nothing
 // else. It never makes a list shorter. Lists that need no change are returned as they are.
 func (f Fleet) Repair(lists []quorum.List) []quorum.List {
-	p := newPlanner(f, lists, f.zoneLimit(false))
+	p := newPlanner(f, lists, f.zoneRule(false))
 	p.sparesSlow = true
+	p.replaceAway()
 	p.vacateLeavers()
 	p.fill()
 	return p.lists(lists)
@@ -67,15 +78,15 @@ func (f Fleet) Shorten(lists []quorum.List) []quorum.List {
 	if !slices.ContainsFunc(lists, func(l quorum.List) bool { return len(l) > f.Peers }) {
 		return lists
 	}
-	p := newPlanner(f, lists, f.zoneLimit(false))
+	p := newPlanner(f, lists, f.zoneRule(false))
 	p.vacateExtraSeats()
 	return p.lists(lists)
 }
 
-// Rebalance is Repair, and also takes majorities out of zones and evens out the open nodes, as far as
+// Rebalance is Repair, and also brings the lists within the zones' limits and evens out the open nodes, as far as
 // that needs no slow one to take a peer.
 func (f Fleet) Rebalance(lists []quorum.List) []quorum.List {
-	p := newPlanner(f, lists, f.zoneLimit(false))
+	p := newPlanner(f, lists, f.zoneRule(false))
 	p.sparesSlow, p.awaitsSlow = true, true
 	p.rebalance()
 	return p.lists(lists)
@@ -92,7 +103,7 @@ func (f Fleet) Owed(lists []quorum.List) (owed quorum.List) {
 	if len(slow) == 0 {
 		return nil
 	}
-	p := newPlanner(f, lists, f.zoneLimit(false))
+	p := newPlanner(f, lists, f.zoneRule(false))
 	p.rebalance()
 	for i, list := range p.lists(lists) {
 		for _, id := range list.Without(lists[i]...) {
@@ -105,6 +116,7 @@ func (f Fleet) Owed(lists []quorum.List) (owed quorum.List) {
 }
 
 func (p *planner) rebalance() {
+	p.replaceAway()
 	p.vacateLeavers()
 	p.vacateCrowdedZones()
 	p.fill()
@@ -114,39 +126,11 @@ func (p *planner) rebalance() {
 // Spread repairs one list, which may be empty, and spreads it over as many zones as it can.
 func (f Fleet) Spread(list quorum.List) quorum.List {
 	lists := []quorum.List{list}
-	p := newPlanner(f, lists, f.zoneLimit(true))
+	p := newPlanner(f, lists, f.zoneRule(true))
 	p.sparesSlow = true
+	p.replaceAway()
 	p.vacateLeavers()
 	p.vacateCrowdedZones()
 	p.fill()
 	return p.lists(lists)[0]
-}
-
-// zoneLimit returns how many members of a list one zone may hold: a minority or, if
-// tight, one; or else the least that the sizes of the zones allow. With fewer than three
-// zones some zone holds a majority whatever is done, so there is no limit.
-func (f Fleet) zoneLimit(tight bool) int {
-	sizes := map[string]int{}
-	for _, n := range f.Nodes {
-		if n.Role < Leaving {
-			sizes[n.Zone]++
-		}
-	}
-	if len(sizes) < 3 {
-		return f.Peers
-	}
-	limit := max(1, (f.Peers-1)/2)
-	if tight {
-		limit = 1
-	}
-	for ; limit < f.Peers; limit++ {
-		seats := 0
-		for _, size := range sizes {
-			seats += min(size, limit)
-		}
-		if seats >= f.Peers {
-			break
-		}
-	}
-	return limit
 }

@@ -174,7 +174,7 @@ func TestANewFleetIsDividedIntoCells(t *testing.T) {
 func TestAFleetThatWasFoundedWithoutCellsStaysAsItIsAndGrows(t *testing.T) {
 	w := newWorld(40, 3, 5, 4096, 1)
 	empty := make([]quorum.List, len(w.lists))
-	p := newPlanner(w.Fleet, empty, w.zoneLimit(false))
+	p := newPlanner(w.Fleet, empty, w.zoneRule(false))
 	p.found()
 	p.even()
 	w.lists = p.lists(empty)

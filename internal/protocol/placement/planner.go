@@ -25,6 +25,11 @@ const (
 type host struct {
 	Node
 	index, zone int
+	// zoneLimit is how many members of a list its zone may hold.
+	zoneLimit     int
+	inLeadersZone bool
+	// most is the peers that it has room for.
+	most int
 	// share is its even part of all peers; it is in balance from low to high.
 	share           float64
 	low, high, load int
@@ -55,7 +60,8 @@ type planner struct {
 	sets             []*copyset // in order of creation; some may have no ensembles left
 	origins          []*copyset // by ensemble: where it was before the plan
 	byMembers        map[copysetKey]*copyset
-	peers, zoneLimit int
+	peers            int
+	rule             zoneRule
 	ensembles, moves int
 	// setCount copysets of setSize ensembles give every node the usual number of neighbours.
 	setCount, setSize int
@@ -68,15 +74,16 @@ type planner struct {
 	awaitsSlow bool
 }
 
-func newPlanner(f Fleet, lists []quorum.List, zoneLimit int) *planner {
-	p := &planner{byMembers: map[copysetKey]*copyset{}, peers: f.Peers, zoneLimit: zoneLimit, ensembles: len(lists)}
+func newPlanner(f Fleet, lists []quorum.List, rule zoneRule) *planner {
+	p := &planner{byMembers: map[copysetKey]*copyset{}, peers: f.Peers, rule: rule, ensembles: len(lists)}
 	n := len(f.Nodes)
 	byID, zones, shared := make(map[quorum.NodeID]*host, n), map[string]int{}, make([]uint16, n*n)
 	for i, node := range f.Nodes {
 		if _, ok := zones[node.Zone]; !ok {
 			zones[node.Zone] = len(zones)
 		}
-		h := &host{Node: node, index: i, zone: zones[node.Zone], shared: shared[i*n : (i+1)*n]}
+		h := &host{Node: node, index: i, zone: zones[node.Zone], shared: shared[i*n : (i+1)*n],
+			zoneLimit: rule.limitOf(node.Zone), inLeadersZone: node.Zone == rule.leaders, most: cmp.Or(node.Room, len(lists))}
 		p.hosts, byID[h.ID] = append(p.hosts, h), h
 		if h.Role == Open {
 			p.open = append(p.open, h)
@@ -105,7 +112,7 @@ func newPlanner(f Fleet, lists []quorum.List, zoneLimit int) *planner {
 func ceilDiv(a, b int) int { return (a + b - 1) / b }
 
 // shareOut divides the seats among the open hosts: equally, except that a host cannot hold
-// an ensemble twice nor a zone exceed its limit, which leaves more for the others.
+// an ensemble twice or go beyond its room, nor a zone exceed its limit, which leaves more for the others.
 func (p *planner) shareOut(zones int) {
 	seats, zoneSeats, zoneHosts := p.ensembles*p.peers, make([]int, zones), make([]int, zones)
 	for _, h := range p.hosts {
@@ -118,8 +125,8 @@ func (p *planner) shareOut(zones int) {
 		}
 	}
 	for _, h := range p.open {
-		free := max(0, p.zoneLimit*p.ensembles-zoneSeats[h.zone])
-		h.share = min(float64(p.ensembles), float64(free)/float64(zoneHosts[h.zone]))
+		free := max(0, h.zoneLimit*p.ensembles-zoneSeats[h.zone])
+		h.share = min(float64(min(p.ensembles, h.most)), float64(free)/float64(zoneHosts[h.zone]))
 	}
 	slack := peerSlack
 	if len(p.open) <= smallFleet {
@@ -132,7 +139,7 @@ func (p *planner) shareOut(zones int) {
 		h.low, h.high = band(h.share, slack)
 		// A cell can pass no leaderships on, so its peers must be few or many enough for those to be even too.
 		fewest, most := band(h.share/float64(p.peers), slack)
-		h.low, h.high = max(h.low, fewest*p.peers), min(h.high, most*p.peers)
+		h.low, h.high = max(h.low, fewest*p.peers), min(h.high, most*p.peers, h.most)
 		left -= h.share
 	}
 }
@@ -195,22 +202,6 @@ func (p *planner) apply(m move) *copyset {
 	next.account(m.count)
 	p.moves++
 	return next
-}
-
-// inZone counts the members in a zone, leaving one out.
-func (s *copyset) inZone(zone int, except *host) int {
-	n := 0
-	for _, h := range s.members {
-		if h.zone == zone && h != except {
-			n++
-		}
-	}
-	return n
-}
-
-// fits reports whether to may take from's seat in a copyset.
-func (p *planner) fits(set *copyset, from, to *host) bool {
-	return !slices.Contains(set.members, to) && set.inZone(to.zone, from) < p.zoneLimit
 }
 
 // cost is how much further a move takes the hosts from the ideal number of neighbours,

@@ -57,6 +57,8 @@ func Join(joiner meta.Node) Command {
 		n.Shunned = false
 		n.Awaited = false
 		n.Aside = false
+		n.Displaced = false
+		n.Gathers = false
 		n.ReplacementState = meta.Active
 		known := s.Node(n.ID)
 		switch {
@@ -93,6 +95,10 @@ func takeName(s *meta.State, n *meta.Node) []meta.Record {
 		if former.ReplacementState == meta.Draining {
 			former = withReplacementState(former, meta.Active)
 		}
+		if former.Displaced {
+			former = clone(former)
+			n.Displaced, former.Displaced = true, false
+		}
 		if former != before {
 			records = append(records, former)
 		}
@@ -114,6 +120,9 @@ func rejoin(known, n *meta.Node) ([]meta.Record, error) {
 	n.Shunned = known.Shunned
 	n.Awaited = known.Awaited
 	n.Aside = known.Aside
+	n.Displaced = known.Displaced
+	n.Gathers = known.Gathers
+	n.Room = known.Room
 	n.Versions = known.Versions
 	if *n == *known {
 		return nil, nil
@@ -146,6 +155,11 @@ func retire(name string, state meta.NodeState) Command {
 		}
 		if others < needed {
 			return nil, fmt.Errorf("without %s there would be %d active nodes, and each ensemble has %d peers; join another node first", name, others, needed)
+		}
+		d := &draft{State: s}
+		d.put(changed)
+		if err := checkZone(d.State, s.Cluster.Zoning, n.Zone); err != nil && n.State == meta.Active {
+			return nil, fmt.Errorf("without %s, %w; join another node there first, or change that setting", name, err)
 		}
 		return []meta.Record{changed}, nil
 	})
@@ -206,29 +220,38 @@ func Rebalance(maxMoves int) Command {
 		if maxMoves < 0 || maxMoves > slot.Count {
 			return nil, fmt.Errorf("the number of moves at once must be from 1 to %d, or 0 for the default", slot.Count)
 		}
-		if s.Ensemble(0) == nil {
-			return nil, errFounding
+		records, err := rebalance(s)
+		if err != nil {
+			return nil, err
 		}
-		moving := false
-		for e := range s.Ensembles() {
-			if e.View.Founding() {
-				return nil, errFounding
-			}
-			moving = moving || !settled(e)
-		}
-		f := fleet(s, nil)
-		lists := f.Rebalance(destinations(s))
-		records := retarget(s, f.Spread(destination(s.Ensemble(quorum.Root))), lists)
-		if !moving && len(records) == 0 {
-			records = evenLeaders(s)
-		}
-		records = append(records, await(s, f.Owed(lists))...)
 		if s.Cluster.MaxMoves != maxMoves {
 			c := clone(s.Cluster)
 			c.MaxMoves, records = maxMoves, append(records, c)
 		}
 		return records, nil
 	}
+}
+
+func rebalance(s *meta.State) ([]meta.Record, error) {
+	if s.Ensemble(0) == nil || anyFounding(s) {
+		return nil, errFounding
+	}
+	f := fleet(s, nil)
+	lists := f.Rebalance(destinations(s))
+	records := retarget(s, f.Spread(destination(s.Ensemble(quorum.Root))), lists)
+	if !anyMoving(s) && len(records) == 0 {
+		records = evenLeaders(s)
+	}
+	return append(records, await(s, f.Owed(lists))...), nil
+}
+
+func anyMoving(s *meta.State) bool {
+	for e := range s.Ensembles() {
+		if !settled(e) {
+			return true
+		}
+	}
+	return false
 }
 
 // await returns the records that make a rebalance go on when one of some nodes is back.
@@ -247,6 +270,9 @@ func Prefer(name string, count int) Command {
 	return onNode(name, func(s *meta.State, n *meta.Node) ([]meta.Record, error) {
 		if n.State != meta.Active {
 			return nil, fmt.Errorf("node %s is %s, and only an active node can be given leaders", name, n.State)
+		}
+		if zone := s.Cluster.LeadersIn; zone != "" && n.Zone != zone {
+			return nil, fmt.Errorf("leaders are to be in zone %s, and node %s is not; to end that first: tutti set --leaders-in ''", zone, name)
 		}
 		if ids := awaited(s); len(ids) > 0 {
 			return nil, fmt.Errorf("a rebalance goes on when node %s is back, and would undo this; to end it first: tutti rebalance --cancel", s.Node(ids[0]).Name)

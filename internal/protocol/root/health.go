@@ -109,8 +109,9 @@ func (r *Root) checkHealth(d *draft, hears func(quorum.NodeID) bool) {
 		}
 	}
 	d.put(changed...)
+	r.awaitRestOfZone(d, changed)
 	if h.watching = sortedKeys(h.watches); len(h.watching) > 0 {
-		r.heal(d.State)
+		r.heal(d)
 		r.due = min(r.due, r.now.Add(leases(d.State, listenEvery)))
 	}
 }
@@ -234,9 +235,9 @@ func (r *Root) judge(s *meta.State, n *meta.Node, heard bool) bool {
 	return w.verdict >= down
 }
 
-// heal picks the next node whose peers are to be replaced, if it is time for one.
-func (r *Root) heal(s *meta.State) {
-	h := &r.health
+// heal picks the next node whose peers are to be replaced, if it is time for one. Those of a lost zone go together.
+func (r *Root) heal(d *draft) {
+	s, h := d.State, &r.health
 	if s.Cluster.HealAfter == 0 || r.now < h.nextHeal {
 		return
 	}
@@ -260,6 +261,9 @@ func (r *Root) heal(s *meta.State) {
 	if outage(s, holders) || !h.rollCall.repeat(r.now, s, h) {
 		return
 	}
+	if r.healZone(d, overdue, holders) {
+		return
+	}
 	for _, id := range overdue {
 		h.watches[id], r.mustPlan = watch{healed, h.watches[id].since}, true
 		if holders[id] {
@@ -278,10 +282,13 @@ const smallestOutage = 3
 
 // outage reports whether so much of the fleet is down that the cause is more likely a
 // network or a power feed than the machines. Copying all their data would only add load,
-// and they will probably be back. Nodes that hold nothing any more do not count.
+// and they will probably be back. Nodes that hold nothing any more do not count, and nor does a lost zone.
 func outage(s *meta.State, holders map[quorum.NodeID]bool) bool {
-	dead, all := 0, 0
+	dead, all, lost := 0, 0, lostZone(s)
 	for _, n := range s.Nodes() {
+		if lost != "" && n.Zone == lost {
+			continue
+		}
 		if alive(n) {
 			all++
 		} else if n.State < meta.Lost && holders[n.ID] {

@@ -347,11 +347,11 @@ func (m *mover) prefer(e *meta.Ensemble) {
 	order := func(id quorum.NodeID) int {
 		// The incoming peer can take over only after its copy, too late for a retiring leader.
 		late := !e.View.Old.Has(id) && !e.View.New.Has(e.Preferred)
-		return rank(m.dead[id])<<22 + rank(!e.Target.Has(id))<<21 + rank(late)<<20 + m.led[id]
+		return rank(m.dead[id])<<23 + rank(!e.Target.Has(id))<<22 + rank(late)<<21 + rank(!m.InLeadersZone(id))<<20 + m.led[id]
 	}
 	best := slices.MinFunc(e.View.New, func(a, b quorum.NodeID) int { return order(a) - order(b) })
 	lastStep := e.ID != quorum.Root && e.Target.Same(e.View.New)
-	if !e.View.New.Has(e.Preferred) || lastStep && m.led[best]+1 < m.led[e.Preferred] {
+	if !e.View.New.Has(e.Preferred) || lastStep && m.led[best]+1 < m.led[e.Preferred] && m.InLeadersZone(best) == m.InLeadersZone(e.Preferred) {
 		m.led[e.Preferred]--
 		m.led[best]++
 		e.Preferred = best

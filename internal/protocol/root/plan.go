@@ -51,6 +51,9 @@ func Genesis(c meta.Cluster, nodes []*meta.Node) (meta.Delta, error) {
 		records = append(records, n)
 	}
 	s, _ := new(meta.State).Merge(meta.Delta{Records: records})
+	if err := checkZoning(s, c.Zoning); err != nil {
+		return meta.Delta{}, fmt.Errorf("%w. To leave the choice of zones to the cluster, give --peers-in '' --leaders-in ''", err)
+	}
 	first := fleet(s, nil).Spread(nil)
 	s, _ = s.Merge(meta.Delta{Records: []meta.Record{founded(quorum.Root, first, first[0], 0)}})
 	return s.Since(0), nil
@@ -64,7 +67,10 @@ func founded(id quorum.EnsembleID, list quorum.List, preferred quorum.NodeID, ge
 // open, because an operator's rebalance must be able to take peers off them. Any move that it
 // plans onto one is called off by the fixer.
 func fleet(s *meta.State, h *health) placement.Fleet {
-	f := placement.Fleet{Peers: s.Cluster.Peers}
+	f := placement.Fleet{Peers: s.Cluster.Peers, Zoning: s.Cluster.Zoning}
+	if h != nil {
+		f.LostZone = GivenUpZone(s)
+	}
 	for _, n := range s.Nodes() {
 		role := placement.Open
 		switch {
@@ -72,12 +78,16 @@ func fleet(s *meta.State, h *health) placement.Fleet {
 			continue
 		case h != nil && h.bequests[n.ID] != 0:
 			role = placement.Fixed
+		case n.State == meta.Active && h != nil && h.verdict(n.ID) == healed:
+			role = placement.Away
 		case n.State == meta.Lost || h != nil && h.verdict(n.ID) == healed:
 			role = placement.Gone
 		case n.State != meta.Active:
 			role = placement.Leaving
 		case n.Down || h != nil && (n.Overfull || h.shunned[n.ID] != 0):
 			role = placement.Fixed
+		case f.LostZone != "" && n.Zone == f.LostZone:
+			role = placement.Fixed // Or the few that are left there would get the peers of all.
 		}
 		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role, Slow: n.Aside})
 	}
@@ -110,8 +120,10 @@ func (r *Root) plan(d *draft) {
 	}
 	shortenSalvaged(d.State, f, lists)
 	resumes := r.interrupted.update(r.now, d.State, &r.health, fix.missed)
+	returned := r.health.returned(d.State)
+	keepPeersOf(d.State, returned, lists)
 	switch {
-	case fix.unbalanced || resumes:
+	case fix.unbalanced || resumes || len(returned) > 0:
 		lists = f.Rebalance(lists)
 		r.interrupted.add(r.now, f.Owed(lists))
 	case fix.repairable:
@@ -119,6 +131,7 @@ func (r *Root) plan(d *draft) {
 	}
 	fix.keepFoundingListsWhole(r.now, lists)
 	d.put(retarget(d.State, rootList, lists)...)
+	d.put(resettled(d.State, returned)...)
 	r.mustEven = r.mustEven || fix.leaderLeaving
 }
 

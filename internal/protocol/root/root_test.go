@@ -241,9 +241,9 @@ func TestHealsOneNodeAtATime(t *testing.T) {
 func TestHealingHoldsBackInAnOutage(t *testing.T) {
 	m := settledModel(t, 20, 5, 100)
 	m.must(SetHealAfter(time.Second))
-	m.kill(0, 5, 10, 15)
+	m.kill(0, 6, 12, 18)
 	if m.run(time.Minute); m.moves > 0 {
-		t.Fatal("a whole zone was given up")
+		t.Fatal("a fifth of the fleet was given up")
 	}
 	clear(m.dead)
 	m.kill(0)

@@ -49,6 +49,7 @@ function alerts(o) {
     all.push(h('div.alert.warn', h('span', `${some(down)} not answering`), h('span', 'Clients are served, since the other peers carry on.'),
       h('ol', steps.map(step => h('li', advice(step))))));
   }
+  if (o.lost_zone) all.push(h('div.alert.warn', h('span', `Zone ${o.lost_zone} is lost`), h('span', 'The others stand in for it. Its peers move back when it returns.')));
   if (o.outdated) all.push(h('div.alert.warn', h('span', 'May be out of date'), h('span', sentence(o.outdated)), h('span', 'Open the console of another node too.')));
   if (o.returned) all.push(h('div.alert.warn', h('span', 'Lost, but running'), h('span', `${o.returned.why}.`), advice(o.returned.remedy)));
   const warned = new Map();
@@ -63,11 +64,13 @@ function holdings({serving, uncounted, keys, bytes: size}) {
   return !uncounted ? counted : serving ? `at least ${counted} (${count(uncounted, 'ensemble')} not counted)` : 'keys unknown';
 }
 
+const zoning = o => (o.peers_in ? ` · peers in ${o.peers_in}` : '') + (o.leaders_in ? ` · leaders in ${o.leaders_in}` : '');
+
 function figures(o) {
   const {total, serving} = o.ensembles, up = o.nodes.filter(n => n.up).length;
   const part = (n, all, what, tone) => h('span', h(n < all ? `b.toned.${tone}` : 'b', `${whole(n)} of ${whole(all)}`), ` ${what}`);
   return [part(serving, total, 'ensembles serving', 'bad'), part(up, o.nodes.length, 'nodes up', 'warn'),
-    h('span.dim', `${holdings(o.ensembles)} · ${count(o.peers, 'peer')} · lease ${o.lease}`)];
+    h('span.dim', `${holdings(o.ensembles)} · ${count(o.peers, 'peer')} · lease ${o.lease}${zoning(o)}`)];
 }
 
 export function drawSummary(o) {

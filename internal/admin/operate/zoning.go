@@ -1,0 +1,43 @@
+package operate
+
+import (
+	"context"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+)
+
+// SetZoning chooses the zones of peers and leaders. Nil leaves a choice as it is.
+func (o Operator) SetZoning(ctx context.Context, peersIn *meta.Quotas, leadersIn *string) error {
+	plan, err := o.do(ctx, admin.Command{Verb: admin.SetZoning, PeersIn: peersIn, LeadersIn: leadersIn})
+	if err != nil {
+		return err
+	}
+	o.say("Zones: %s.", zoning(plan.Zoning))
+	warnOfMajority(o, plan.PeersIn)
+	if !plan.Done {
+		o.printPlan(plan)
+		o.say("Started. To follow it: tutti rebalance --wait")
+		return nil
+	}
+	_, err = o.followHandovers(ctx, plan)
+	return err
+}
+
+func warnOfMajority(o Operator, quotas meta.Quotas) {
+	if zone := quotas.Majority(); zone != "" {
+		o.say("WARNING: zone %s has a majority, so a sale can be confirmed before any other zone has it. "+
+			"While that zone is down nothing is served, and losing it for good can lose sales.", zone)
+	}
+}
+
+func zoning(z meta.Zoning) string {
+	peers, leaders := "peers are spread over all zones", "leaders are in all zones"
+	if z.PeersIn != "" {
+		peers = "peers are in " + string(z.PeersIn)
+	}
+	if z.LeadersIn != "" {
+		leaders = "leaders are in " + z.LeadersIn + " while it is up"
+	}
+	return peers + ", and " + leaders
+}

@@ -22,6 +22,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [three-packages](three-packages.md) | splitting `kv` into the table, transactions and marks; why two caps on size were removed |
 | [prefer-and-rebalance](prefer-and-rebalance.md) | two commands that could undo each other; a fence that goes by what a command changes |
 | [logbook](logbook.md) | a hold could end early on a clone of its machine; why only the machine's memory can tell |
+| [zones](zones.md) | making good a lost zone without giving another a majority; choosing zones for peers and leaders |
 | [planned-stop](planned-stop.md) | speaking to no older process; why a forgotten node is harmless; samples with baskets at every step |
 
 | The protocol | |

@@ -25,6 +25,7 @@ var catalog = slices.Concat(
 	timeBugs,
 	elapsedBugs,
 	rootBugs,
+	zoneBugs,
 	recoveryBugs,
 	nameBugs,
 	historyBugs,

@@ -123,6 +123,7 @@ func fulfils(rec, wish meta.Record) bool {
 		want.Shunned = rec.Shunned
 		want.Awaited = rec.Awaited
 		want.Aside = rec.Aside
+		want.Displaced = rec.Displaced
 		want.Versions = rec.Versions
 		if rec.State >= meta.Lost {
 			// A drain or a removal outlives the loss of its node, and a removal ends when it is done.

@@ -127,7 +127,14 @@ func (n *node) String() string {
 }
 
 func (n *node) record() *meta.Node {
-	return &meta.Node{ID: n.id, Name: n.name, Versions: compat.Standing{Range: n.release}}
+	return &meta.Node{ID: n.id, Name: n.name, Zone: n.zone(), Versions: compat.Standing{Range: n.release}}
+}
+
+func (n *node) zone() string {
+	if n.w.zones == 0 {
+		return ""
+	}
+	return string(rune('a' + int(n.id-1)%n.w.zones))
 }
 
 func (n *node) up() bool { return n.core != nil }

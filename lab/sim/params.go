@@ -29,6 +29,8 @@ type params struct {
 	holds      bool
 	// repairLimits is zero for the defaults. Small ones make a few dozen keys a large ensemble.
 	repairLimits repair.Limits
+	// zones is how many the nodes are dealt out to, or zero.
+	zones int
 	// memoryLimit is zero, for none, except in stories.
 	memoryLimit int64
 

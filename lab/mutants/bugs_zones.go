@@ -1,0 +1,15 @@
+package main
+
+// Where peers and leaders go.
+var zoneBugs = []mutant{
+	{"lost-zone-is-an-outage", "the loss of a zone holds healing back",
+		[]edit{{"protocol/root", `lost != "" && n.Zone == lost {`, `lost != "" && n.Zone == lost && false {`}}},
+	{"healing-gives-a-zone-a-majority", "a lost zone's peers all go to the other two, so that one of those can commit alone",
+		[]edit{{"protocol/placement", "return !n.leaves()", "return n.Role < Leaving"}}},
+	{"returned-zone-stays-empty", "a zone that is back does not get its peers again",
+		[]edit{{"protocol/root", "|| len(returned) > 0:", ":"}}},
+	{"succession-ignores-the-leaders-zone", "a dead leader is followed by one in any zone",
+		[]edit{{"protocol/meta", "s.InLeadersZone(m) == inZone &&", "inZone &&"}}},
+	{"only-the-preferred-brings-leaders-home", "leaders stay outside their zone until the very node that is preferred is back",
+		[]edit{{"protocol/ensemble", "state.InLeadersZone(id) && !state.InLeadersZone(self)", "state.InLeadersZone(id) && false"}}},
+}

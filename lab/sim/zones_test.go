@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/root"
+)
+
+// inThreeZones runs a script on nine nodes. No list that the root decides may ever have a majority in one zone.
+func inThreeZones(t *testing.T, script func(s *story)) {
+	t.Helper()
+	p := fleetOf(9, 5, 6)
+	p.zones, p.healAfter = 3, 5*time.Second
+	tell(t, p, func(s *story) {
+		s.settle()
+		s.onView = s.checkZonesOf
+		script(s)
+		s.recoverAndAudit()
+	})
+}
+
+func (w *world) checkZonesOf(v quorum.View) {
+	for _, list := range []quorum.List{v.Old, v.New} {
+		inZone := map[string]int{}
+		for _, id := range list {
+			zone := w.node(id).zone()
+			inZone[zone]++
+			w.require(2*inZone[zone] < len(list), "zone %s could commit alone under view %d", zone, v)
+		}
+	}
+}
+
+func (w *world) zoneNodes(zone string) []*node {
+	return w.nodesWhere(func(n *node) bool { return n.zone() == zone })
+}
+
+// everyEnsemble reports whether something holds of all records, and no view is changing.
+func (w *world) everyEnsemble(holds func(*meta.Ensemble) bool) bool {
+	return !slices.ContainsFunc(slices.Collect(w.latest.Ensembles()), func(e *meta.Ensemble) bool {
+		return e.View.Changing() || len(e.Target) > 0 || !holds(e)
+	})
+}
+
+func (w *world) hasFourRunning(e *meta.Ensemble) bool {
+	return len(w.nodesWhere(func(n *node) bool { return n.up() && e.View.Has(n.id) })) >= 4
+}
+
+func (s *story) isLed(e *meta.Ensemble) bool { return s.leader(e.ID) != nil }
+
+func (s *story) loseZone(zone string) {
+	for _, n := range s.zoneNodes(zone) {
+		n.crash()
+	}
+	s.require(!s.everyEnsemble(s.hasFourRunning), "the story needs an ensemble with two peers in the zone")
+	s.require(s.sell(s.healAfter+s.leases(40), func() bool { return s.everyEnsemble(s.hasFourRunning) }), "the lost zone is not made good")
+}
+
+func TestAfterALostZoneIsMadeGoodAFurtherFailureStopsNothing(t *testing.T) {
+	t.Parallel()
+	inThreeZones(t, func(s *story) {
+		s.loseZone("c")
+		for _, n := range s.nodesWhere((*node).up) {
+			n.crash()
+			s.pass(s.leases(4))
+			s.require(s.everyEnsemble(s.isLed), "an ensemble has no leader while %v is down too", n)
+			n.boot()
+			s.sell(s.leases(10), notYet)
+		}
+	})
+}
+
+func TestAZoneThatReturnsGetsItsPeersBack(t *testing.T) {
+	t.Parallel()
+	inThreeZones(t, func(s *story) {
+		s.loseZone("c")
+		for _, n := range s.zoneNodes("c") {
+			n.boot()
+			s.sell(time.Second, notYet)
+		}
+		s.settle()
+		for _, n := range s.zoneNodes("c") {
+			s.require(s.peersOn(n) >= s.ensembles*s.peers/len(s.nodes), "%v is left with %d peers", n, s.peersOn(n))
+		}
+	})
+}
+
+// All that a seed does to a cluster, with old disks among it, happens while a zone is being made good, and again while it returns.
+func TestSeedsWithALostZone(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newSeededWorld(seed, nil)
+			w.founders, w.peers, w.zones, w.healAfter = 9, 5, 3, w.leases(4)
+			w.faults = append(w.faults, "old disk")
+			err := w.try(func() {
+				w.found()
+				w.settle()
+				for _, n := range w.zoneNodes("c") {
+					n.crash()
+				}
+				w.suffer()
+				for _, n := range w.zoneNodes("c") {
+					w.after(w.upTo(w.storm/2), n.boot)
+				}
+				w.suffer()
+				w.recoverAndAudit()
+			}).Err
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestLeadersKeepToTheirZoneWhileItIsUp(t *testing.T) {
+	t.Parallel()
+	inThreeZones(t, func(s *story) {
+		s.order(root.SetHealAfter(0))
+		s.order(root.SetZoning(nil, new("a")))
+		// The zone must lead wherever it has a member that runs.
+		ledFromZone := func(e *meta.Ensemble) bool {
+			stands := func(n *node) bool { return n.up() && e.View.Has(n.id) }
+			return s.isLed(e) && (s.leader(e.ID).zone() == "a") == slices.ContainsFunc(s.zoneNodes("a"), stands)
+		}
+		settled := func() bool { return s.everyEnsemble(ledFromZone) }
+		s.await("the zone leads", settled)
+		s.settle()
+		for _, n := range s.zoneNodes("a") {
+			n.crash()
+			s.require(s.within(s.leases(2), settled), "the leaderships of %v do not go straight to the rest of its zone", n)
+			s.pass(s.leases(20))
+		}
+		for _, n := range s.zoneNodes("a") {
+			n.boot()
+			s.await("the zone leads again", settled)
+		}
+	})
+}

@@ -39,7 +39,7 @@ all back or healed, needs none of that. The flag is in the metadata, so it outla
 
 ## Leaders
 
-Choosing the preferred leaders from one zone is not enough. When such a leader dies, the others stand in a fixed order, and three times in four the next was in another zone. So the order itself now puts the zone's members first, and a leader outside
+Choosing the preferred leaders from one zone is not enough. When such a leader dies, the others stand in a fixed order, and at least three times in four the next is in another zone. So the order itself now puts the zone's members first, and a leader outside
 the zone hands over to any member inside it. That needs no decision of the root, so it works while the root is down, and the fall-back is simply the rest of the order.
 
 With more than three zones an ensemble may have no peer in the chosen one, so the planner keeps one seat for it.

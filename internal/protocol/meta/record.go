@@ -225,8 +225,12 @@ func ReadRecord(r *codec.Reader) Record {
 }
 
 func (c *Cluster) appendBody(b []byte) []byte {
-	b = append(b, zonedTag, byte(c.Version), byte(c.Required))
-	b = codec.AppendBytes(codec.AppendBytes(b, string(c.PeersIn)), c.LeadersIn)
+	if c.Zoning == (Zoning{}) {
+		b = append(b, versionedTag, byte(c.Version), byte(c.Required))
+	} else {
+		b = append(b, zonedTag, byte(c.Version), byte(c.Required))
+		b = codec.AppendBytes(codec.AppendBytes(b, string(c.PeersIn)), c.LeadersIn)
+	}
 	b = codec.AppendBytes(codec.AppendFixed(b, c.ID), c.Secret[:])
 	b = codec.AppendUint(codec.AppendUint(b, c.Ensembles), c.Peers)
 	b = codec.AppendUint(codec.AppendInt(b, c.Lease), c.Generation)
@@ -281,13 +285,16 @@ func (n *Node) appendBody(b []byte) []byte {
 		b = codec.AppendBytes(b, s)
 	}
 	b = codec.AppendUint(b, n.ReplacementState)
-	conditions := versionsBit | roomBit
+	conditions, rest := versionsBit, n.Versions.Append(nil)
+	if n.Room != (Room{}) {
+		conditions, rest = conditions|roomBit, n.Room.append(rest)
+	}
 	for bit, holds := range n.conditions() {
 		if *holds {
 			conditions |= bit
 		}
 	}
-	return n.Room.append(n.Versions.Append(codec.AppendUint(codec.AppendUint(b, n.State), conditions)))
+	return append(codec.AppendUint(codec.AppendUint(b, n.State), conditions), rest...)
 }
 
 func (n *Node) readBody(r *codec.Reader) {

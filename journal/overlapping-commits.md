@@ -1,8 +1,8 @@
 # Stalled disks, the log and its echo in one call, and commits that overlap
 
-**The problem.** An earlier profile found that a hold spends nearly three commits' time in its node, since it waits for the running sync at both the leader and the followers. It also found reads stalled by disks. There were three steps to try. The first needed no change, the second is in, and **the third was not built: commits do not overlap.**
+**The problem.** An earlier profile found that a hold spends nearly three commits' time in its node, since it waits for the running sync at both the leader and the followers. It also found reads stalled by disks. There were three steps to try. The first needed no change, the second is in, and **the third gained nothing in two trials, so commits do not overlap.**
 
-All figures are from five nodes of `tutti dev` on 16 cores, with `tutti bench --duration 4s` on 16 others, and one virtual disk. The commits before and after "store: submit a frame and its echo in one call" ran in turn, four times each. A cell has the median and the range, in ms.
+The figures of the next two sections are from five nodes of `tutti dev` on 16 cores, with `tutti bench --duration 4s` on 16 others, and one virtual disk. The commits before and after "store: submit a frame and its echo in one call" ran in turn, four times each. A cell has the median and the range, in ms.
 
 ## One stalled disk does not show
 
@@ -36,9 +36,47 @@ The tails at the full load did not gain, and the worst run was one of the new de
 - The threads remain for other systems, for files that go through the cache, where the kernel would make the writes one after the other, and for a kernel that refuses the queue.
 - A system that took the call but ignored its flag would lose data in silence. So the queue is used only if a write with unknown flags is refused.
 - `RWF_DSYNC` covers only its own bytes. That is enough, since a start writes a doubtful last frame again, and never counts on a later sync to save it.
-- The tests of power cuts use a simulated disk, and so the threads. The queue is tested on the real disk, but not by cutting its power.
+- Single writes go through the queue too. That deleted the store's calls of private functions of Go's runtime, which had only made the threads cheaper.
 
-## What overlapping would need
+### Cutting the power under it
+
+The queue was first taken out again, because the tests of power cuts have a simulated disk, and so never reached it. Killing a virtual machine would not do either, since its host keeps direct writes whether or not they were flushed.
+
+`TestTheKernelHasFlushedEveryAcknowledgedCommit` stacks one loop device on another. The upper one leaves its writes in memory until it is told to flush, so the file under the lower one is what a power cut would leave. After each commit the test mounts a copy of that file, and opens the store. Without `RWF_DSYNC` it lost the very first commit, in 3 runs of 3.
+
+## Overlapping gained nothing
+
+The commit "lab: probe what overlapping commits gain on a disk" has a program with no node in it. Records arrive evenly, and it reports how long they wait to be durable. These are medians of six runs on a quiet machine, as p50 and p99 in µs.
+
+| Writers on the disk | A commit is | One in flight | Two | Four |
+|---|---|--:|--:|--:|
+| 1 | **the frame and its echo, each synced** | 403; 718 | 454; 885 | 580; 1,067 |
+| 1 | both in one file, with one sync | 358; 650 | 383; 754 | 523; 1,029 |
+| 1 | both in one write | 266; 505 | 311; 644 | 401; 779 |
+| 1 | the frame alone | 261; 486 | 278; 613 | 399; 743 |
+| 5 | **the frame and its echo, each synced** | 765; 1,525 | 887; 1,753 | 1,228; 2,403 |
+| 5 | both in one file, with one sync | 675; 1,228 | 754; 1,513 | 997; 2,037 |
+| 5 | both in one write | 519; 1,037 | 600; 1,197 | 738; 1,465 |
+| 5 | the frame alone | 499; 955 | 555; 1,098 | 748; 1,500 |
+
+Every further commit in flight made the wait longer, even for one writer. This disk seems to take its flushes in turn, so a second commit only queues there, as a smaller batch.
+
+The commit "store: try overlapping commits, and commits without an echo" then put both into a node, with no regard for recovery. Five nodes had 16 cores, and each cell is the median and range of three runs, in ms. The host was short of processors during the first run of the threads and the last without an echo.
+
+| | Quiet hold p50 | Full on-sale: hold p50 | Hold p99 | Read p99 |
+|---|--:|--:|--:|--:|
+| Two threads | 1.57 (1.44–1.90) | 3.87 (3.10–17.9) | 10.9 (9.3–55.3) | 7.3 (4.8–28.7) |
+| **The queue** | 1.55 (1.46–1.66) | 2.62 (2.62–2.81) | 7.8 (7.6–7.8) | 5.3 (4.4–5.4) |
+| The queue, with two commits in flight | 1.44 (1.34–1.47) | 2.81 (2.59–2.81) | 9.9 (9.1–19.5) | 7.0 (6.2–9.3) |
+| The queue, with no echo | 1.29 (1.26–1.85) | 2.91 (2.33–13.4) | 7.3 (6.3–39.9) | 3.5 (3.1–23.8) |
+
+The wrong guess was that the wait for the running sync could be had back. A disk that takes flushes in parallel, as some over a network do, might give up to a third of it. None was at hand.
+
+The echo costs about a quarter of a millisecond. Putting both copies in one write would win nearly all of that back. But they would then lie side by side, where one fault takes both, and the guarantees promise two files. So that was not built.
+
+The disk accounts for about 0.8 ms of a hold at the median, and 1.5 at the p99. The rest of the 7.8 ms is not the disk's.
+
+## What a safe overlap would need
 
 This is a sketch, and nothing of it is proved. Three things count on there being one commit in flight.
 

@@ -59,26 +59,6 @@ func (n *Node) syncBatches() {
 	disk.OnProgress(n.core.Syncs.Progressed)
 	catchUp := time.NewTimer(0)
 	defer catchUp.Stop()
-	type flight struct {
-		ended  <-chan struct{}
-		saving laneSet
-	}
-	var last func() <-chan struct{}
-	flights, places := make(chan flight, 2), make(chan struct{}, 2)
-	if store.Trial == "overlap" {
-		last = disk.Overlap(2)
-		go func() {
-			for f := range flights {
-				<-f.ended
-				n.core.Syncs.Done()
-				n.lanes.visit(f.saving, func(_ int, l *lane) { l.core.Synced() })
-				<-places
-				n.batching.endSync(n.clock.Now(), n.lanes.unsaved())
-				n.syncIfNeeded()
-				n.sendFrames()
-			}
-		}()
-	}
 	for {
 		select {
 		case <-n.sync:
@@ -91,25 +71,6 @@ func (n *Node) syncBatches() {
 			return
 		}
 		n.batching.awaitSync(n.clock)
-		if last != nil {
-			places <- struct{}{}
-			if batch, saving := n.cut(); batch != nil {
-				n.batching.beginSync(n.clock.Now(), batch.Len())
-				if err := n.commit(batch); err != nil {
-					n.fail(err)
-					return
-				}
-				n.judgeDisk()
-				flights <- flight{last(), saving}
-			} else {
-				<-places
-				n.sendFrames()
-			}
-			if wait, behind := disk.CatchUpIn(); behind {
-				catchUp.Reset(wait)
-			}
-			continue
-		}
 		if batch, saving := n.cut(); batch != nil {
 			n.batching.beginSync(n.clock.Now(), batch.Len())
 			// After a failed sync nothing is known of the disk, and a retry could falsely succeed.

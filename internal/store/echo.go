@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -94,16 +93,10 @@ func (e *echo) close() error {
 // writeWithEcho makes a sealed frame durable. Only one that ends a commit can be acknowledged, and so needs an echo.
 func (h *head) writeWithEcho(f header, buffer []byte, at int) (err error) {
 	e, frame := &h.echo, write{h.file, buffer, at}
-	if e.file == nil || f.part&hasLater != 0 || Trial == "no-echo" {
+	if e.file == nil || f.part&hasLater != 0 {
 		return h.queue.writeAndSync(frame)[0]
 	}
-	if h.flights != nil && f.blocks() <= echoBytes && at+len(buffer) <= h.size {
-		fl := <-h.flights
-		copied := fl.buffer[:copy(fl.buffer, buffer)]
-		writes, done := []write{{e.file, copied[:f.blocks()], e.next}, {h.file, copied, at}}, make(chan struct{})
-		h.inFlight = done
-		h.flying.Go(func() { fl.queue.writeAndSync(writes...); h.flights <- fl; close(done) })
-	} else if f.blocks() <= echoBytes {
+	if f.blocks() <= echoBytes {
 		// The copy goes first, since the kernel may finish a write that lengthens the log before it takes another.
 		errs := h.queue.writeAndSync(write{e.file, buffer[:f.blocks()], e.next}, frame)
 		// A want of room is tried again, and must not hide a failure.
@@ -118,23 +111,4 @@ func (h *head) writeWithEcho(f header, buffer []byte, at int) (err error) {
 		e.next = echoBytes - e.next
 	}
 	return err
-}
-
-// Trial is "overlap" or "no-echo". Both are UNSAFE, and only bound what a design could gain.
-var Trial = os.Getenv("TUTTI_TRIAL")
-
-type flight struct {
-	buffer []byte
-	queue  queue
-}
-
-// Overlap lets Commit return while its writes are in flight. The function returns what is closed when the last has ended.
-func (s *Store) Overlap(depth int) func() <-chan struct{} {
-	h := &s.log.head
-	h.flights, h.inFlight = make(chan *flight, depth), make(chan struct{})
-	close(h.inFlight)
-	for range depth {
-		h.flights <- &flight{buffer: aligned(2 * echoBytes)}
-	}
-	return func() <-chan struct{} { return h.inFlight }
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -76,9 +75,6 @@ type head struct {
 	*segment // nil until the first write
 	file     vfs.File
 	queue    queue
-	flights  chan *flight
-	inFlight chan struct{}
-	flying   sync.WaitGroup
 	salt     uint64
 	echo     echo
 	// progressed is called after each sync of a commit that another will follow.
@@ -107,7 +103,6 @@ func (h *head) moveTo(d directory, s *segment, used int) error {
 }
 
 func (h *head) close() error {
-	h.flying.Wait()
 	if h.file == nil {
 		return nil
 	}

@@ -48,10 +48,8 @@ type outbox struct {
 	outlet  Outlet
 	records recorder
 
-	open       batch
-	syncing    []batch // oldest first
-	spare      []batch
-	dirtyMarks []*hosted
+	open, syncing batch // syncing.saved is zero unless a sync is under way
+	dirtyMarks    []*hosted
 	// counted is the lane's part of its step's backlog.
 	counted backlog
 
@@ -82,10 +80,7 @@ func (l *Lane) Cut() bool {
 		}
 	}
 	l.dirtyMarks = l.dirtyMarks[:0]
-	l.syncing, l.open = append(l.syncing, l.open), batch{}
-	if n := len(l.spare); n > 0 {
-		l.open, l.spare = l.spare[n-1], l.spare[:n-1]
-	}
+	l.open, l.syncing = l.syncing, l.open
 	l.core.ledger.addBacklog(l.recount())
 	return true
 }
@@ -93,12 +88,10 @@ func (l *Lane) Cut() bool {
 // Synced says that the batch last cut is on disk.
 func (l *Lane) Synced() {
 	l.begin()
-	b := new(l.syncing[0])
-	l.syncing = slices.Delete(l.syncing, 0, 1)
+	b := &l.syncing
 	l.leftovers = append(l.leftovers, b.then...)
 	b.saved, b.then = 0, nil
 	b.answers.drain(l.send, l.sendReceipt)
-	l.spare = append(l.spare, *b)
 	l.end()
 }
 
@@ -107,8 +100,8 @@ func (o *outbox) unsynced() *batch {
 	switch {
 	case o.open.saved > 0:
 		return &o.open
-	case len(o.syncing) > 0:
-		return &o.syncing[len(o.syncing)-1]
+	case o.syncing.saved > 0:
+		return &o.syncing
 	}
 	return nil
 }
@@ -145,11 +138,7 @@ func (b *backlog) replace(old, now backlog) {
 // recount returns the lane's backlog as of the last call, and as it is.
 func (o *outbox) recount() (old, now backlog) {
 	old = o.counted
-	o.counted = backlog{o.open.saved + o.open.answers.size(), o.open.saved}
-	for i := range o.syncing {
-		o.counted.queued += o.syncing[i].answers.size()
-		o.counted.unsynced += o.syncing[i].saved
-	}
+	o.counted = backlog{o.open.saved + o.open.answers.size() + o.syncing.answers.size(), o.open.saved + o.syncing.saved}
 	return old, o.counted
 }
 

@@ -90,7 +90,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [storms-of-dials](storms-of-dials.md), [crowds-of-handshakes](crowds-of-handshakes.md), [refusing-early](refusing-early.md) | tunnels without races, and budgets for logins and searches; 10,000 TLS clients at once; a limit on reads |
 | [the-wait](the-wait.md) | checkpoints that were not paced, a heap collected too often, and a gap between frames that follows the queues |
 | [write-cost](write-cost.md) | where a tenth of the peak of writes went; handovers in a new cluster |
-| [overlapping-commits](overlapping-commits.md) | one stalled disk does not show; the log and its echo in one call; what overlapping would need |
+| [overlapping-commits](overlapping-commits.md) | one stalled disk does not show; the log and its echo in one call; a power cut for the real kernel; why overlapping gained nothing |
 | [box-office](box-office.md) | orders across ensembles without a transaction; recovery that needs no lock |
 | [scripts](scripts.md) | Lua outside the locks; a sandbox round an interpreter that has no limits |
 | [lua](lua.md) | an interpreter of our own in its place, compared with Redis on a million programs |

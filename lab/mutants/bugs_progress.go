@@ -43,6 +43,8 @@ var progressBugs = []mutant{
 		[]edit{{"protocol/health", "zone := j.fleet.ZoneOf(n.id)", `zone := ""`}}},
 	{"backlog-unseen", "data that queues behind punctual heartbeats goes unnoticed",
 		[]edit{{"protocol/core", "c.transmit(to, PingTraffic, c.buf)", "c.transmit(to, LeaseTraffic, c.buf)"}}},
+	{"handovers-not-awaited", "a slow node gives up its leases before it has had time to hand them all over",
+		[]edit{{"protocol/core", "now.Add(handovers+period)", "now.Add(0*handovers+period)"}}},
 	{"congested-node-awaited", "neighbours wait for a handover whose messages are in a long queue",
 		[]edit{{"protocol/core", "handovers+period)", "handovers+8*period)"}}},
 	{"leads-while-repaired", "a node is given its leaderships back while it is busy with repairs",

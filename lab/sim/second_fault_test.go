@@ -201,9 +201,14 @@ func TestASlowNodeWithManyLeadershipsHandsThemAllOver(t *testing.T) {
 	if testing.Short() {
 		t.Skip("thousands of ensembles take long to simulate")
 	}
+	slowNodeHandsOver(t, 2800)
+}
+
+// Every ensemble is checked after every step, so the time that this takes grows with the square of their number.
+func slowNodeHandsOver(t *testing.T, ensembles int) {
 	p := calm(3, 3)
 	p.lease = admin.DefaultLease
-	p.ensembles = 4096
+	p.ensembles = ensembles
 	tell(t, p, func(s *story) {
 		s.settle()
 		elections := func() (total uint64) {

@@ -205,6 +205,9 @@ func (d *conductor) callFor(step basket.Step, whole *Call, sender Sender, now in
 		s.whole = whole
 		s.begin(d.deadline)
 	}
+	if step.Waits {
+		s.takePlace()
+	}
 	return s
 }
 

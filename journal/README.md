@@ -15,6 +15,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [no-watch](no-watch.md) | why `WATCH` is always refused |
 | [heartbeats-dated-by-arrival](heartbeats-dated-by-arrival.md) | why four seeds made holds late, and when a heartbeat may set a follower's clock |
 | [crowds-of-subscribers](crowds-of-subscribers.md) | admitting 2,000 subscribers to one watch; who pays for a new one |
+| [waiting-at-the-leader](waiting-at-the-leader.md) | coordinators that wait without polling, and "too few" at a pool whose units keep coming back |
 | [tickets-and-positions](tickets-and-positions.md) | baskets without reservations, stored aborts or placing; which version a key gets; what a refusal needs |
 | [remnants](remnants.md) | no verdict tears a basket, at no further write |
 | [frames](frames.md) | replies in any order between Tutti's own processes; workers; what order had been doing unseen |
@@ -233,7 +234,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [S62](s62-foundings-that-grew.md) | a founding waited for more nodes than the cluster had |
 | [S63](s63-reads-of-guarded-absent-keys.md) | a read across slots starved on guarded keys that were absent |
 | [S64](s64-old-gateways-in-the-queue.md) | an old gateway's baskets blocked each other in the queue |
-| [S65](s65-confirms-at-a-sold-out-pool.md) | confirms starved at a sold-out pool (open for takes) |
+| [S65](s65-confirms-at-a-sold-out-pool.md) | confirms starved at a sold-out pool (for the takes, see [waiting at the leader](waiting-at-the-leader.md)) |
 | [S66](s66-steady-reader.md) | a caller that read steadily was refused |
 | [S67](s67-scripts-stall-a-slot.md) | one client's scripts stalled a slot at a gateway |
 | [S68](s68-dead-ensemble-at-the-fence.md) | a dead ensemble stalled sound slots at a gateway |

@@ -159,8 +159,8 @@ func (c *caller) send(op *commandOp, deadline time.Duration, done func(kv.Outcom
 	}
 	// A copy with a place waits at the leader, unless its deadline is near or there is no room. The answer then comes after its window.
 	sent, pass, awaited := n.clock.Now(), c.pass, window
-	if pass.Place = op.place; op.place != 0 && deadline-w.now >= 2*window && w.chance(0.8) {
-		pass.Waits, pass.Connection, awaited = true, op.place, 2*window
+	if pass.Place = op.place; op.place != 0 && (op.of != nil && !op.call.Spec.Writes || deadline-w.now >= 2*window) && w.chance(0.8) {
+		pass.Waits, pass.Connection, awaited = true, op.place, max(2*window, window+2*basket.LongestWait)
 	}
 	end(awaited*1000/(1000-maxDrift)+time.Microsecond, kv.Unknown)
 	answer := func(outcome kv.Outcome, _ quorum.NodeID) {
@@ -306,7 +306,11 @@ func (co *coordination) take(step basket.Step, pause time.Duration) {
 	if step.Tidies {
 		deadline = w.now + pause + time.Second + w.roundTrips(1)
 	}
-	co.callAgain(&commandOp{call: callOf(step.Args), of: co}, pause, deadline, func(answer any, err error) {
+	op := &commandOp{call: callOf(step.Args), of: co}
+	if step.Waits {
+		op.place = max(w.rand.Uint32(), 1)
+	}
+	co.callAgain(op, pause, deadline, func(answer any, err error) {
 		body, isString := answer.(string)
 		reply := basket.Reply{Body: []byte(body)}
 		switch err {

@@ -12,7 +12,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 const gatewaysPatience = 1400 * time.Millisecond
@@ -254,9 +253,11 @@ func TestConfirmsAndReadsOfASoldOutPoolDoNotWaitBehindItsTakers(t *testing.T) {
 	sellOut(t)
 }
 
-func TestKnownS65TakesOfAPoolThatIsNeverSurelyEmptyRunOutOfTime(t *testing.T) {
+func TestTheLosersAtAPoolWhoseHoldsKeepEndingAreToldSo(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "S65", sellOut(t))
+	if err := sellOut(t); err != nil {
+		t.Fatal("a take gives", err)
+	}
 }
 
 // sellOut requires confirms and reads to be prompt while a crowd waits at a pool, whose holds end more often than
@@ -296,4 +297,89 @@ func sellOut(t *testing.T) (failure error) {
 		s.await("all are answered", func() bool { return c.underWay == 0 })
 	})
 	return failure
+}
+
+// Units come back every 5 ms, by their timers or by releases, and ten times as many are asked for. A take needs 16 ms of syncs.
+func TestLosersAtASoldOutPoolAreRefusedWithinAFewCommits(t *testing.T) {
+	t.Parallel()
+	const holds = 300
+	for _, released := range []bool{false, true} {
+		for _, watched := range []bool{false, true} {
+			p := calm(3, 3)
+			p.syncTime = 8 * ms
+			tell(t, p, func(s *story) {
+				s.settle()
+				s.exchange(fmt.Sprint("POOL.SET {b}pool ", holds))
+				start := s.now + 8*time.Second
+				for i := range holds {
+					lasts := map[bool]time.Duration{false: start - s.now + time.Duration(i)*5*ms, true: time.Hour}[released]
+					s.exchange(fmt.Sprintf("CAS.DO {b}hold%d SET {b}seat%[1]d x TAKE {b}pool {b}old%[1]d 1 PX %d", i, lasts/ms))
+				}
+				if s.pass(start - s.now); watched {
+					s.watchRow()
+				}
+				c, won := &caller{w: s.world}, 0
+				send := func(line string, done func(applied bool)) {
+					began := s.now
+					c.do(strings.Fields(line), gatewaysPatience, func(reply any, err error) {
+						s.require(err == nil && s.now-began < 32*s.syncTime, "%s gives %v after %v", line, err, s.now-began)
+						done(reply.([]any)[0] == int64(1))
+					})
+				}
+				for i := range 11 * holds {
+					if released && i%10 == 0 && i < 10*holds {
+						send(fmt.Sprintf("CAS.DO {a}end%d IFEQ {b}seat%[1]d x DEL {b}seat%[1]d DEL {b}old%[1]d", i/10), func(applied bool) { s.require(applied, "a release is refused") })
+					}
+					send(fmt.Sprintf("CAS.DO {a}r%d TAKE {b}pool {b}new%[1]d 1", i), func(applied bool) {
+						if applied {
+							won++
+						}
+					})
+					s.pass(ms / 2)
+				}
+				s.await("all are answered", func() bool { return c.underWay == 0 })
+				s.require(won == holds, "%d of %d units are sold again", won, holds)
+			})
+		}
+	}
+}
+
+func TestAStepThatWaitsIsAnsweredAsSoonAsItsTurnHasComeOrItsTimeIsUp(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		_, holder := s.coordinate("CAS.DO a SET b x", upToTheDecision)
+		wait := func(place uint32) (*basket.Coordinator, basket.Step, *utterance) {
+			c := s.newCoordinator(fmt.Sprintf("CAS.DO {a}%d IFEQ b x SET b x", place))
+			steps := c.Start()
+			for !steps[0].Waits {
+				steps = append(steps[1:], c.Handle(steps[0], s.answer(steps[0]), 0)...)
+			}
+			return c, steps[0], s.utter(kv.Pass{Waits: true, Place: place, Connection: place}, steps[0].Args)
+		}
+		first, step, u := wait(1)
+		_, _, second := wait(2)
+		s.pass(basket.LongestWait / 4)
+		s.require(!u.over && !second.over, "a step is answered while the key is marked")
+		holder(2)
+		s.require(u.over && !second.over, "the apply does not give the key to the first alone")
+		prepare := first.Handle(step, s.answer(step), 0)[0]
+		s.takeUpTo("", first, first.Handle(prepare, basket.Reply{Fate: basket.NotApplied}, 0))
+		s.require(second.over, "the second waits although the first has left")
+
+		_, _, third := wait(3)
+		s.require(s.within(2*basket.LongestWait, func() bool { return third.over }), "a step is kept for ever")
+	})
+}
+
+func TestATakeFindsTheUnitsOfClaimsThatWereDueWhenItBegan(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		s.exchange("POOL.SET {b}pool 2")
+		s.exchange("POOL.TAKE {b}pool {b}old 1 PX 20")
+		s.coordinate("CAS.DO d TAKE {b}pool {b}stuck 1", upToTheDecision)
+		s.pass(21 * ms)
+		c, _ := s.coordinate("CAS.DO a TAKE {b}pool {b}new 1", stepsInAll)
+		result, _, known := c.Outcome()
+		s.require(known && result.Applied(), "the take gets %+v", result)
+	})
 }

@@ -21,6 +21,8 @@ type Step struct {
 	Bytes int
 	// After is how long to wait first.
 	After time.Duration
+	// Waits is set if its leader should keep it for as long as others are in its way, up to LongestWait.
+	Waits bool
 	// Decides is set for the one step by which the request takes effect.
 	Decides bool
 	// Urgent is set if the request has all that it needs, so that turning the step away would only keep others waiting.
@@ -263,8 +265,12 @@ func (c *Coordinator) nameOf(i int) Part { return Part{c.decision.Attempt, c.par
 func (c *Coordinator) poll(s Step) {
 	p := &c.parts[s.part]
 	c.awaited++
-	p.queued, c.askedAt, s.Bytes = c.queuing == Stay, c.now+s.After, p.bytes
-	b := Ballot{Part: c.nameOf(s.part), Terms: c.request.Terms, Age: c.askedAt, Queuing: c.queuing, Rank: c.rank}
+	queuing := c.queuing
+	if s.Waits {
+		queuing = Stay
+	}
+	p.queued, c.askedAt, s.Bytes = queuing == Stay, c.now+s.After, p.bytes
+	b := Ballot{Part: c.nameOf(s.part), Terms: c.request.Terms, Age: c.askedAt, Queuing: queuing, Rank: c.rank}
 	if s.command == PrepareCommand {
 		b.Slots, b.Credit = make([]uint64, 0, 8), c.credit
 		for i := range c.parts {

@@ -58,9 +58,6 @@ func (c *Coordinator) positioned(i int, fate Fate, position uint64) {
 const shortestPeriodBits, longestPeriodBits = 16, 40
 
 func (c *Coordinator) decide(result Result) {
-	if result.Applied() || result.Failed == len(c.request.Clauses) {
-		c.lastTake().Note(result.Applied())
-	}
 	d := &c.decision
 	c.result, d.Result, d.Parts = result, result, nil
 	d.Result.Found, d.Closes, d.Within = nil, false, 0

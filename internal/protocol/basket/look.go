@@ -17,10 +17,11 @@ func (c *Coordinator) look(after time.Duration) {
 	partial := c.looks > 0 && slices.ContainsFunc(c.parts, func(p part) bool { return p.vote.Busy })
 	c.stopped, c.changed = false, c.looks == 0 || partial
 	c.looks++
+	c.hasWaited = partial && !c.isStalled()
 	for i := range c.parts {
 		p := &c.parts[i]
 		if p.tried = !partial || c.mustAsk(p); p.tried {
-			c.poll(Step{command: LookCommand, part: i, After: after})
+			c.poll(Step{command: LookCommand, part: i, After: after, Waits: c.hasWaited})
 		}
 	}
 }
@@ -49,9 +50,12 @@ func (c *Coordinator) lookAgain() {
 	if busy || c.looks > 1 {
 		c.setBack()
 	}
-	if busy || c.looks > patientLooks && c.looks%patientLooks == 0 {
+	switch {
+	case busy && c.isStalled(), !busy && c.looks > patientLooks && c.looks%patientLooks == 0:
 		c.look(c.pause())
-	} else {
+	case busy && c.hasWaited:
+		c.look(c.pauseUnlessKept())
+	default:
 		c.look(0)
 	}
 }

@@ -19,37 +19,36 @@ type opening struct {
 	// underTicket is set if the checks under way were sent after the ticket had come. Only then has the request's key been locked
 	// since before they ran, so that a refusal can be saved as if at the instant of its check.
 	underTicket bool
+	// hasWaited is set once the attempt has done that at the leaders.
+	hasWaited bool
 }
 
 // open begins the first attempt, or one after a commit was turned down.
 func (c *Coordinator) open() {
 	// In a sale most requests lose. They find that out here, before their marks can hold anybody up.
-	c.newAttempt(0, func(p *part) bool {
-		likely := p.clauses[0] == len(c.request.Clauses)-1 && c.lastTake().ExpectsSuccess()
-		return c.request.Keep > 0 && !c.closes && !likely
-	})
+	c.newAttempt(0, func(p *part) bool { return c.request.Keep > 0 && !c.closes && !c.hasPlenty(p) })
 }
 
 // newAttempt asks for a ticket in place of any earlier one, and meanwhile checks some of the parts.
 func (c *Coordinator) newAttempt(after time.Duration, checks func(*part) bool) {
 	binary.LittleEndian.PutUint64(c.decision.ID[:], c.decision.Try()+1)
-	c.mayHaveTicket, c.underTicket, c.awaited, c.unkept = true, false, 1, 0
+	c.mayHaveTicket, c.underTicket, c.hasWaited, c.awaited, c.unkept = true, false, false, 1, 0
 	c.openedAt = c.now + after
 	o := Opening{c.decision.Attempt, c.decision.Saving}
 	c.sendHome(Step{command: OpenCommand, After: after}, o.Append(make([]byte, 0, usualMessage)))
-	c.check(after, checks)
+	c.check(Step{After: after}, checks)
 }
 
-func (c *Coordinator) check(after time.Duration, checks func(*part) bool) {
+// check starts a round with some of the parts, whose steps are like the given one.
+func (c *Coordinator) check(s Step, checks func(*part) bool) {
 	for i := range c.parts {
 		p := &c.parts[i]
 		if p.tried, p.ready = checks(p), true; p.tried {
-			c.poll(Step{command: CheckCommand, part: i, After: after})
+			s.command, s.part = CheckCommand, i
+			c.poll(s)
 		}
 	}
 }
-
-func (c *Coordinator) lastTake() PlentyHint { return c.request.Plenty.hintFor(c.request) }
 
 func (c *Coordinator) opened(fate Fate, ruling Ruling) {
 	c.mayHaveTicket, c.deferred = fate != Answered || ruling.Standing == Begun, ruling.Standing == Deferred
@@ -84,10 +83,7 @@ func (c *Coordinator) afterReading(fate Fate) {
 		c.waitToPrepare()
 	case !refusal.Applied():
 		c.leavePlaces()
-		c.checkAgain(0, partWith(refusal))
-	case c.underTicket && slices.ContainsFunc(c.parts, func(p part) bool { return p.tried && p.vote.Busy }):
-		c.setBack()
-		c.checkAgain(c.pause(), func(p *part) bool { return p.tried })
+		c.checkAgain(refusal)
 	case c.isHeldUp():
 		c.refusing = false
 		c.waitToPrepare()
@@ -103,13 +99,14 @@ func partWith(refusal Result) func(*part) bool {
 }
 
 // checkAgain is for an attempt that has its ticket.
-func (c *Coordinator) checkAgain(after time.Duration, failed func(*part) bool) {
-	if c.now+after >= c.timeout {
+func (c *Coordinator) checkAgain(refusal Result) {
+	if c.now >= c.timeout {
 		c.giveUp()
 		return
 	}
 	c.refusing, c.underTicket = true, true
-	c.check(after, failed)
+	// A take that has gone unchecked may be the first clause to fail.
+	c.check(Step{}, func(p *part) bool { return partWith(refusal)(p) || p.sent == nil && p.clauses[0] < refusal.Failed })
 }
 
 // closeTicket frees the request's key at once. A ticket that locks none is left to lapse.

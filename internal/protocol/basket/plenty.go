@@ -3,6 +3,7 @@ package basket
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 )
 
@@ -38,10 +39,25 @@ func (h PlentyHint) Note(succeeded bool) {
 	}
 }
 
-// hintFor returns that of a request's last clause. If an earlier one went unchecked, a refusal might not name the first that fails.
-func (p *Plenty) hintFor(r *Request) PlentyHint {
-	if last := &r.Clauses[len(r.Clauses)-1]; p != nil && last.Verb == Take {
-		return p.Hint(last.Pool)
+// ample is how many more takes of the same size a pool must have room for to count as plenty. A take that goes unchecked
+// has its request's other keys marked, so those must not be the crowd at a pool that has just had a few units back.
+const ample = 256
+
+// hasPlenty reports whether a part has only takes, from pools that have lately had plenty.
+func (c *Coordinator) hasPlenty(p *part) bool {
+	return c.request.Plenty != nil && p.verbs == 1<<Take && !slices.ContainsFunc(p.clauses, func(i int) bool {
+		return !c.request.Plenty.Hint(c.request.Clauses[i].Pool).ExpectsSuccess()
+	})
+}
+
+// notePlenty takes in a part's vote. It passes over small pools, such as a fan's limit.
+func (c *Coordinator) notePlenty(p *part) {
+	if c.request.Plenty == nil || p.verbs != 1<<Take {
+		return
 	}
-	return PlentyHint{}
+	for i, left := range p.vote.Left[:min(len(p.vote.Left), len(p.clauses))] {
+		if take := &c.request.Clauses[p.clauses[i]]; take.Capacity == NoCapacity || take.Capacity/ample > take.Number {
+			c.request.Plenty.Hint(take.Pool).Note(left/ample >= take.Number)
+		}
+	}
 }

@@ -6,18 +6,20 @@ import (
 	"time"
 )
 
-func TestOnlyALastTakeFromAPoolThatHasJustGivenGoesUnchecked(t *testing.T) {
+func TestOnlyATakeFromAPoolThatHasJustHadPlentyGoesUnchecked(t *testing.T) {
 	var plenty Plenty
 	for i, story := range []struct {
-		clauses          string
-		soldOut, checked bool
+		clauses string
+		left    int64
+		checked bool
 	}{
-		{"SET a 1 TAKE {p} {p}1 1", false, true},
-		{"SET a 1 TAKE {p} {p}1 1", false, false},
-		{"TAKE {p} {p}1 1 SET a 1", false, true},
-		{"SET a 1 IFVER {p}2 0 TAKE {p} {p}1 1", false, true},
-		{"SET a 1 TAKE {p} {p}1 1", true, false},
-		{"SET a 1 TAKE {p} {p}1 1", true, true},
+		{"SET a 1 TAKE {p} {p}1 1", 999, true},
+		{"SET a 1 TAKE {p} {p}1 1", 999, false},
+		{"TAKE {p} {p}1 1 SET a 1", 999, false},
+		{"SET a 1 IFVER {p}2 0 TAKE {p} {p}1 1", 999, true},
+		{"SET a 1 TAKE {p} {p}1 1", TooFew, false},
+		{"SET a 1 TAKE {p} {p}1 1", 9, true},
+		{"SET a 1 TAKE {p} {p}1 1", TooFew, true},
 	} {
 		r, err := Parse(bytes.Fields([]byte("CAS.DO r " + story.clauses)))
 		if err != nil {
@@ -32,7 +34,10 @@ func TestOnlyALastTakeFromAPoolThatHasJustGivenGoesUnchecked(t *testing.T) {
 			case CheckCommand, PrepareCommand:
 				var vote Vote
 				atPool := bytes.HasPrefix(s.Args[1], []byte("{p}"))
-				if atPool && story.soldOut {
+				if atPool {
+					vote.Left = []int64{story.left}
+				}
+				if atPool && story.left == TooFew {
 					vote.Failed = 1
 				}
 				reply.Body, checked = vote.Append(nil), checked || atPool && s.command == CheckCommand
@@ -44,7 +49,7 @@ func TestOnlyALastTakeFromAPoolThatHasJustGivenGoesUnchecked(t *testing.T) {
 			steps = append(steps[1:], c.Handle(s, reply, 0)...)
 		}
 		result, fate, known := c.Outcome()
-		if !known || fate != Answered || result.Applied() == story.soldOut || checked != story.checked {
+		if !known || fate != Answered || result.Applied() == (story.left == TooFew) || checked != story.checked {
 			t.Errorf("request %d: the fate is %v, the result %+v, and checked is %v", i, fate, result, checked)
 		}
 	}

@@ -1,6 +1,7 @@
 package basket
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,6 +12,12 @@ import (
 // rank is one more than the last that it has seen in any, and never changes. So all slots agree on the order, without a
 // clock, and only so many can be ahead of it. It prepares when every slot has said that it would succeed there. Only one
 // of those ahead can still spoil that, so the first always gets through, however long a write takes.
+//
+// It waits at the leaders, which answer as soon as its turn has come or a clause fails, or else after LongestWait. It then
+// takes a new ticket, so that the request's key is not locked for long against whoever needs that, and waits again.
+
+// LongestWait is for how long a leader keeps a step that Waits.
+const LongestWait = 30 * time.Millisecond
 
 // Queuing is what a step that has clauses does about its request's place in the slot's queue.
 type Queuing uint8
@@ -30,16 +37,14 @@ type Turn struct {
 	LastRank uint64
 	// Stalled means that it may have to wait for long, and should hold nobody up meanwhile.
 	Stalled bool
-	// SyncTime is about how long the leader's syncs take, and so sets the queue's pace.
-	SyncTime time.Duration
 }
 
 func (t Turn) append(b []byte) []byte {
-	return codec.AppendInt(codec.AppendBool(codec.AppendUint(codec.AppendUint(b, t.Ahead), t.LastRank), t.Stalled), t.SyncTime)
+	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, t.Ahead), t.LastRank), t.Stalled)
 }
 
 func readTurn(r *codec.Reader) Turn {
-	return Turn{r.UintUpTo(1 << 20), r.Uint(), r.Bool(), time.Duration(r.Int())}
+	return Turn{r.UintUpTo(1 << 20), r.Uint(), r.Bool()}
 }
 
 // waiting is a Coordinator's part in the queues.
@@ -47,7 +52,7 @@ type waiting struct {
 	// setbacks counts the rounds that others have held up, of which the first ended at since. Of those, spoiled were prepares.
 	setbacks, spoiled int
 	since             time.Duration
-	// rank is zero until it has taken places. LastRank is the highest that any Turn has had.
+	// rank is zero until it first waits. LastRank is the highest that any Turn has had.
 	rank, lastRank uint64
 	// askedAt is when the last round was sent, and queuing is that round's.
 	askedAt time.Duration
@@ -78,26 +83,27 @@ func (c *Coordinator) hear(p *part, fate Fate, vote Vote) {
 	p.vote, p.unanswered, p.preparing = vote, fate != Answered, false
 	p.queued = p.queued && !p.marked && vote.Applied()
 	p.ready = vote.Applied() && !p.isHeldUp() && !vote.Turn.Stalled
+	c.notePlenty(p)
 	c.lastRank = max(c.lastRank, vote.Turn.LastRank)
 }
 
-// politeRounds is how many setbacks a request has before it takes places. In a sale most that meet a mark are about to
-// lose, and would meanwhile keep others from their other seats.
-const politeRounds = 2
+// isStalled reports whether the request must have no places for now. Whoever has its key may be behind it in one of the queues.
+func (c *Coordinator) isStalled() bool {
+	return c.deferred || slices.ContainsFunc(c.parts, func(p part) bool { return p.tried && p.vote.Turn.Stalled })
+}
 
-// setBack follows a round that others have held up, and says what the next does about places.
+// setBack follows a round that others have held up, and says what the next does about places. At first the request has one only
+// where it waits. In a sale most that meet a mark are about to lose, and would meanwhile keep others from their other seats.
 func (c *Coordinator) setBack() {
 	if c.setbacks++; c.setbacks == 1 {
 		c.since = c.now
 	}
-	// Whoever has the request's key may be behind it in one of the queues.
-	switch stalled := c.deferred || slices.ContainsFunc(c.parts, func(p part) bool { return p.tried && p.vote.Turn.Stalled }); {
-	case stalled || c.setbacks <= politeRounds && c.spoiled == 0:
+	if c.isStalled() {
 		c.leavePlaces()
-	case c.rank == 0:
-		c.queuing, c.rank = Stay, c.lastRank+1
-	default:
-		c.queuing = Stay
+		return
+	}
+	if c.queuing, c.rank = Stay, cmp.Or(c.rank, c.lastRank+1); c.setbacks == 1 && c.spoiled == 0 {
+		c.queuing = Ask
 	}
 }
 
@@ -117,8 +123,13 @@ func (c *Coordinator) waitToPrepare() {
 	case c.now+c.pause() >= c.timeout-c.timeout/8:
 		// In a long queue, the next is always one whose time is nearly up. If that ran out half-way, it would leave its marks for the cluster to settle.
 		c.giveUp()
-	default:
+	case c.isStalled():
 		c.newAttempt(c.pause(), c.mustAsk)
+	case c.hasWaited:
+		c.newAttempt(c.pauseUnlessKept(), c.mustAsk)
+	default:
+		c.hasWaited, c.underTicket = true, true
+		c.check(Step{Waits: true}, c.mustAsk)
 	}
 }
 
@@ -182,19 +193,15 @@ func Pause(waited time.Duration, random uint64) time.Duration {
 	return usual/2 + time.Duration(random%uint64(usual))
 }
 
-// pause goes by how soon the request's turn could come, since its keys stay idle until it asks. If it went by the
-// wait so far, that idleness would lengthen the others' waits, and so their pauses.
+// pause is for a request that cannot wait at a leader.
 func (c *Coordinator) pause() time.Duration {
-	waited := c.now - c.since
-	left := waited / 8
-	for i := range c.parts {
-		switch p := &c.parts[i]; {
-		case !p.isHeldUp():
-		case !p.unanswered && !p.vote.Turn.Stalled:
-			left = max(left, time.Duration(4*p.vote.Turn.Ahead+1)*(p.vote.Turn.SyncTime+c.now-c.askedAt))
-		default:
-			left = waited
-		}
+	return Pause(c.now-c.since, c.decision.Request()*(c.numbered+uint64(c.setbacks)+1))
+}
+
+// pauseUnlessKept follows a round that was to wait. A leader that has no room for that answers at once.
+func (c *Coordinator) pauseUnlessKept() time.Duration {
+	if c.now-c.askedAt >= LongestWait/2 {
+		return 0
 	}
-	return Pause(min(waited, left), c.decision.Request()*(c.numbered+uint64(c.setbacks)+1))
+	return c.pause()
 }

@@ -97,6 +97,9 @@ func (x *expiring) sweepDelay() time.Duration {
 	l := x.lead
 	p := l.peer
 	if p.env.Now < x.promptUntil || l.feed.Wanted() {
+		if q := l.marks.queueOrNil(); q.HasTakers() {
+			return q.BurstGap()
+		}
 		return 0
 	}
 	return time.Duration(500_000+uint32(p.id)*0x9e3779b9>>12) * time.Microsecond

@@ -154,13 +154,13 @@ func (m *markedKeys) tick() mono.Time {
 	m.wakeAll()
 	m.resume()
 	switch {
-	case m.searching || !m.isEmpty():
+	case m.searching:
 		return now
-	case len(m.parts.entries)+len(m.commits.entries)+len(m.remnants.entries) == 0 && p.Keys.Records().Marked == 0 && m.queue.IsOver() && l.tickets.IsEmpty():
+	case m.isEmpty() && len(m.parts.entries)+len(m.commits.entries)+len(m.remnants.entries) == 0 && p.Keys.Records().Marked == 0 && m.queue.IsOver() && l.tickets.IsEmpty():
 		l.marks = nil
 		return mono.Never
 	}
-	return m.reviewAt
+	return min(m.reviewAt, m.due(now))
 }
 
 func (m *markedKeys) search() {

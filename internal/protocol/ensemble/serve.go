@@ -39,8 +39,12 @@ type waiter struct {
 	prefetches bool
 	// inLine is set once it has waited for marks, which it began to do after the write cameAt.
 	inLine bool
-	cameAt table.Seq
-	seq    table.Seq
+	// wasPutOff is set once it has waited for a burst.
+	wasPutOff bool
+	cameAt    table.Seq
+	// keptUntil is when a step that waits for marks is answered as things stand.
+	keptUntil mono.Time
+	seq       table.Seq
 	// wrote is the size of its write, and zero if it only read.
 	wrote int
 	// grew is the mostGrowth of that write.
@@ -111,11 +115,12 @@ func (p *Peer) Submit(req *kv.Request) mono.Time {
 		}
 		return env.Now
 	}
+	due := min(env.Now.Add(env.retry()), p.nextWatchedSweep())
 	if l := p.lead; l != nil && l.marks != nil && !l.marks.isEmpty() {
 		l.marks.resume()
-		return env.Now
+		return min(due, l.marks.due(env.Now))
 	}
-	return min(env.Now.Add(env.retry()), p.nextWatchedSweep())
+	return due
 }
 
 // serving reports whether this peer may answer clients. Only the root works under its
@@ -162,8 +167,11 @@ func (q *queue) start(w waiter) bool {
 	tx.Begin(l.basis(env.Instant))
 	tx.Pass.Standing = budgeting{l, &w.Pass}.standing()
 	w.Op.Run(tx)
+	if tx.Refills() && l.marks.putsOff(w) {
+		return true
+	}
 	if l.marksBlock(&w, tx) {
-		return l.marks.hold(w, tx.Obstacle())
+		return l.marks.hold(w, tx)
 	}
 	changes := tx.Changes()
 	if !tx.Valid() && !env.KnowsTime {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -16,6 +18,11 @@ type waitingRoom struct {
 	byConnection map[uint32]*line
 	// woken is set if any line is.
 	woken bool
+	// departures is the queue's, when the steps were last woken for those.
+	departures uint64
+	// refills has the prepares that are put off until the next burst, which is due at burstAt (kv/soldout.go).
+	refills []waiter
+	burstAt mono.Time
 }
 
 // A line is one connection's requests, of which the first has met a mark.
@@ -24,9 +31,34 @@ type line struct {
 	// obstacle is the key that has the mark, or nil if the request waits for all that were there when it came.
 	obstacle []byte
 	woken    bool
+	// If the request is a coordinator's step, wait is what that waits for and rank is not zero.
+	wait kv.Wait
+	rank uint64
 }
 
-func (r *waitingRoom) isEmpty() bool { return len(r.lines) == 0 }
+// standAt notes what has held up the last run of its first request.
+func (ln *line) standAt(tx *kv.Txn) {
+	if ln.obstacle, ln.rank = tx.Obstacle(), 0; tx.Awaits() {
+		ln.wait, ln.rank = tx.Wait()
+	}
+}
+
+func (r *waitingRoom) isEmpty() bool { return len(r.lines)+len(r.refills) == 0 }
+
+// due returns when the lines need a tick. Steps are woken by what they wait for, and others also by time.
+func (r *waitingRoom) due(now mono.Time) mono.Time {
+	due := mono.Never
+	if len(r.refills) > 0 {
+		due = r.burstAt
+	}
+	for _, ln := range r.lines {
+		if ln.rank == 0 {
+			return now
+		}
+		due = min(due, ln.waiters[0].keptUntil)
+	}
+	return due
+}
 
 // holdsBack reports whether a connection has a line.
 func (m *markedKeys) holdsBack(pass *kv.Pass) bool {
@@ -54,21 +86,25 @@ func (l *leadership) marksBlock(w *waiter, tx *kv.Txn) bool {
 		m.wakeAll()
 	}
 	if !w.inLine {
-		w.cameAt = m.lead.peer.Mark.Seq
+		w.cameAt, w.keptUntil = m.lead.peer.Mark.Seq, l.peer.env.Now.Add(basket.LongestWait)
+	}
+	if tx.Awaits() {
+		return w.Pass.Waits && l.peer.env.Now < w.keptUntil
 	}
 	return tx.Blocked() || tx.PassedMark() != 0 && tx.PassedMark() <= w.cameAt && m.hidesBy(w.cameAt) || tx.ReadsEverything() && m.hidesBy(w.cameAt)
 }
 
 // hold refuses a request that is blocked, or starts a line with it. It reports false if that is first in a line already.
-func (m *markedKeys) hold(w waiter, obstacle []byte) bool {
+func (m *markedKeys) hold(w waiter, tx *kv.Txn) bool {
 	switch {
 	case w.inLine:
-		m.byConnection[w.Pass.Connection].obstacle = obstacle
+		m.byConnection[w.Pass.Connection].standAt(tx)
 	case w.Pass.Waits && m.lead.peer.env.Waiting < maxWaiting/2: // The rest is for requests that can end, and may free the keys.
 		if m.byConnection == nil {
 			m.byConnection = map[uint32]*line{}
 		}
-		ln := &line{waiters: []waiter{w}, obstacle: obstacle}
+		ln := &line{waiters: []waiter{w}}
+		ln.standAt(tx)
 		ln.waiters[0].inLine = true
 		m.lines, m.byConnection[w.Pass.Connection] = append(m.lines, ln), ln
 	default:
@@ -97,15 +133,43 @@ func (r *waitingRoom) wakeAll() {
 	}
 }
 
+// putsOff keeps a request whose run Refills, unless it has been kept before.
+func (m *markedKeys) putsOff(w waiter) bool {
+	if w.wasPutOff || w.inLine {
+		return false
+	}
+	now := m.lead.peer.env.Now
+	if len(m.refills) == 0 {
+		m.burstAt = now.Add(m.queue.BurstGap())
+	}
+	w.wasPutOff = true
+	m.refills, m.burstAt = append(m.refills, w), min(m.burstAt, now.Add(w.deadline().Sub(now)/2))
+	return true
+}
+
 // resume starts the requests that may no longer have to wait.
 func (m *markedKeys) resume() {
+	m.resumeLines()
+	if p := m.lead.peer; !m.queue.HasTakers() || p.env.Now >= m.burstAt {
+		m.refills = slices.DeleteFunc(m.refills, p.start)
+	}
+}
+
+func (m *markedKeys) resumeLines() {
 	p := m.lead.peer
-	if !m.woken {
+	departed := m.departures != m.queue.Departures
+	if !m.woken && !departed {
 		return
 	}
-	m.woken = false
+	m.woken, m.departures = false, m.queue.Departures
+	// A crowd at one pool is woken by each of its changes, and only the first few need to run.
+	kept := map[kv.Wait]uint64{}
 	until := p.env.Clock().Add(unparkTime)
 	for _, ln := range m.lines {
+		if ln.rank != 0 {
+			first, isBehind := kept[ln.wait]
+			ln.woken = (ln.woken || departed) && !(isBehind && first < ln.rank && p.env.Now < ln.waiters[0].keptUntil)
+		}
 		for ; ln.woken && len(ln.waiters) > 0; ln.waiters = ln.waiters[1:] {
 			w := ln.waiters[0]
 			connection := w.Pass.Connection
@@ -115,6 +179,9 @@ func (m *markedKeys) resume() {
 				}
 				p.finish(w, kv.Undecided, 0)
 			} else if !p.start(w) {
+				if ln.rank != 0 {
+					kept[ln.wait] = ln.rank
+				}
 				break
 			}
 			if ln.waiters[0] = (waiter{}); len(ln.waiters) == 1 {
@@ -138,5 +205,8 @@ func (m *markedKeys) dismiss() {
 		for _, w := range ln.waiters {
 			m.lead.peer.abandon(w)
 		}
+	}
+	for _, w := range m.refills {
+		m.lead.peer.abandon(w)
 	}
 }

@@ -69,6 +69,7 @@ func (l *ledger) read(r *codec.Reader) {
 	}
 	if l.next <= l.present {
 		tx.advance()
+		l.present = Pools{tx}.Present()
 		l.sumAfter(l.present)
 	}
 	if l.root.due <= l.present {
@@ -88,7 +89,7 @@ func (l *ledger) sumAfter(t elapsed.Time) {
 	}
 	add(readSpans(room[:0], codec.NewReader(l.recent), t))
 	for at, height := l.root, l.height; at.due > t; height-- {
-		l.next = min(l.next, at.due) // The node reads as empty if its own time is up.
+		l.next = min(l.next, at.due) // A Draft finds the node empty if its own time is up.
 		spans := l.readNode(room[:0], at.node, t)
 		if height == 0 || len(spans) == 0 {
 			add(spans)
@@ -207,7 +208,8 @@ func (l *ledger) readNode(into []span, node uint64, after elapsed.Time) []span {
 	if node == 0 {
 		return into
 	}
-	e, _ := l.tx.load(l.nameOf(node))
+	// Its own timer must not count, since the ledger's present may be behind the clock.
+	e := l.tx.loadUntimed(l.nameOf(node))
 	return readSpans(into, e.Fields(), after)
 }
 

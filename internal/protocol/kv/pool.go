@@ -102,7 +102,7 @@ func (ps Pools) Existing(poolKey, key []byte, amount int64, limit basket.Limit) 
 // Take makes a claim under a key that has been found absent, or reports false if too few are left.
 func (ps Pools) Take(poolKey, key []byte, amount int64, limit basket.Limit, timer table.Timer) (left int64, taken bool) {
 	var p pool
-	if !p.open(ps.Txn, poolKey) {
+	if !p.openAsOf(ps.Txn, poolKey, ps.waitingSince()) {
 		return 0, false
 	}
 	p.expect(limit)
@@ -256,7 +256,9 @@ func (ps Pools) claimTimer(t table.Timer) table.Timer {
 
 // replace stores a change of a key that is or becomes a claim.
 func (ps Pools) replace(old, e table.Entry) {
-	e.Expiry = ps.claimTimer(e.Expiry)
+	if e.Expiry = ps.claimTimer(e.Expiry); e.Deletes() {
+		ps.basis.Queue.noteFree(ps.Txn, table.ReadClaim(old).Pool)
+	}
 	if !ps.skipsSums {
 		relied := ps.mayStrand(old, e)
 		if ps.Recount(old, e); relied {
@@ -285,7 +287,7 @@ func (ps Pools) Recount(old, e table.Entry) {
 			return
 		}
 		if p.tx == nil || !bytes.Equal(p.key, c.Pool) {
-			if p.save(); !p.open(ps.Txn, c.Pool) {
+			if p.save(); !p.openAsOf(ps.Txn, c.Pool, lastAdvance) {
 				return
 			}
 			if !p.stored {
@@ -348,13 +350,19 @@ const (
 )
 
 // open reads a pool, which may be absent. It reports false if the transaction has refused or is blocked instead.
-func (p *pool) open(tx *Txn, key []byte) bool {
+func (p *pool) open(tx *Txn, key []byte) bool { return p.openAsOf(tx, key, tx.basis.Now.Elapsed) }
+
+// lastAdvance is the time for a caller of openAsOf that shows nothing of the sums.
+const lastAdvance elapsed.Time = 0
+
+// openAsOf is open for a caller to whom the claims that have fallen due since some time need not have ended yet.
+func (p *pool) openAsOf(tx *Txn, key []byte, t elapsed.Time) bool {
 	*p = pool{}
 	switch e, present := tx.load(key); {
 	case !present:
 		p.tx, p.key, p.held = tx, key, newLedger(tx, key)
 	case e.IsPool():
-		p.read(tx, e)
+		p.readAsOf(tx, e, t)
 	case e.IsMark():
 		tx.block(key, marking)
 	default:
@@ -363,9 +371,15 @@ func (p *pool) open(tx *Txn, key []byte) bool {
 	return p.tx != nil
 }
 
-func (p *pool) read(tx *Txn, e table.Entry) {
+func (p *pool) read(tx *Txn, e table.Entry) { p.readAsOf(tx, e, tx.basis.Now.Elapsed) }
+
+func (p *pool) readAsOf(tx *Txn, e table.Entry, t elapsed.Time) {
 	p.tx, p.key, p.stored, p.held = tx, e.Key, true, newLedger(tx, e.Key)
 	r := p.readSums(e)
+	// Any other pool ends with its last claim, by the clock.
+	if p.lasting && !tx.advances && tx.draft == nil {
+		p.held.present = max(t, tx.basis.Horizon.Reach().Elapsed)
+	}
 	p.held.read(&r)
 }
 

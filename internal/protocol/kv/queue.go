@@ -8,11 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-// A Queue is the one order in which requests wait for an ensemble's marked keys. They ask again and again, so without it
-// a key would go to whoever happened to ask first, and checks and takes, which share keys, might never all be gone.
+// A Queue is the one order in which requests wait for an ensemble's marked keys. Without it
+// a key would go to whoever happened to run first, and checks and takes, which share keys, might never all be gone.
 //
 // A request that waits has a place, with a rank, at every key that it needs. Nobody behind it may do there what it
 // shuns, and whoever comes later is ranked behind it. So it waits only for marks that exist, and for those ahead. A
@@ -22,11 +23,15 @@ import (
 type Queue struct {
 	// Bytes, unless nil, counts the memory of all the node's queues.
 	Bytes *atomic.Int64
-	// SyncTime is how long the node's syncs have lately taken. It tells those who wait how often to ask.
+	// SyncTime is how long the node's syncs have lately taken.
 	SyncTime time.Duration
+	// Departures counts the places that have ended.
+	Departures uint64
 
 	places map[waiterID]*waiter
 	lines  map[string]*line
+	// takers counts the places that want something.
+	takers int
 	upkeep
 }
 
@@ -112,6 +117,8 @@ type waiter struct {
 	shuns map[string]use
 	// wants is the most that it has had to wait for at a pool.
 	wants int64
+	// since is when it took the place.
+	since elapsed.Time
 	// onlyReads is set if its user may not write.
 	onlyReads bool
 	// brief is set if its request might get through without the queue's knowing.
@@ -224,7 +231,7 @@ func (q *Queue) stay(tx *Txn, o order, needs []need, brief bool) {
 		if q.places == nil {
 			q.places, q.lines = map[waiterID]*waiter{}, map[string]*line{}
 		}
-		p = &waiter{order: o, shuns: map[string]use{}, onlyReads: tx.Pass.OnlyReads}
+		p = &waiter{order: o, since: tx.basis.Now.Elapsed, shuns: map[string]use{}, onlyReads: tx.Pass.OnlyReads}
 		q.places[o.waiterID] = p
 	}
 	p.renew(tx.basis.Next - 1)
@@ -238,6 +245,9 @@ func (q *Queue) stay(tx *Txn, o order, needs []need, brief bool) {
 
 func (q *Queue) addNeed(p *waiter, n need, b *Basis) {
 	if n.shuns&depleting != 0 {
+		if p.wants == 0 && n.amount > 0 {
+			q.takers++
+		}
 		p.wants = max(p.wants, n.amount)
 	}
 	had := p.shuns[string(n.key)]
@@ -267,6 +277,9 @@ func (q *Queue) leave(w waiterID) {
 		return
 	}
 	delete(q.places, w)
+	if q.Departures++; p.wants > 0 {
+		q.takers--
+	}
 	q.repay(bytesPerPlace)
 	for key, shuns := range p.shuns {
 		l := q.lines[key]

@@ -16,13 +16,13 @@ func (ps Pools) mayStrand(old, e table.Entry) bool {
 		return false
 	}
 	var p pool
-	return p.open(ps.Txn, c.Pool) && p.taking > 0
+	return p.openAsOf(ps.Txn, c.Pool, lastAdvance) && p.taking > 0
 }
 
 // outlast blocks the transaction, unless the pool of a claim that has been taken off its sums lasts as long as that would have.
 func (ps Pools) outlast(claim table.Entry) {
 	var p pool
-	if p.open(ps.Txn, table.ReadClaim(claim).Pool) && p.lastsUntil() < claim.Expiry.Due().Elapsed {
+	if p.openAsOf(ps.Txn, table.ReadClaim(claim).Pool, lastAdvance) && p.lastsUntil() < claim.Expiry.Due().Elapsed {
 		ps.block(p.key, anyMark)
 	}
 }
@@ -49,7 +49,7 @@ func (ps Pools) CountMarks(marks []table.Mark) {
 // made by the take, or kept by a claim of the same part.
 func (ps Pools) ReliedOn(m table.Mark) table.Timer {
 	var p pool
-	if m.Takes() && p.open(ps.Txn, table.ReadClaim(m.Intent).Pool) && p.firm() > 0 && p.lastsUntil() != neverDue {
+	if m.Takes() && p.openAsOf(ps.Txn, table.ReadClaim(m.Intent).Pool, lastAdvance) && p.firm() > 0 && p.lastsUntil() != neverDue {
 		return table.DueAt(p.lastsUntil())
 	}
 	return 0
@@ -59,7 +59,7 @@ func (ps Pools) ReliedOn(m table.Mark) table.Timer {
 // happened there, and so before any that has given the pool a higher version.
 func (ps Pools) NoteTake(m table.Mark, position table.Seq) {
 	var p pool
-	if !m.Takes() || !p.open(ps.Txn, table.ReadClaim(m.Intent).Pool) {
+	if !m.Takes() || !p.openAsOf(ps.Txn, table.ReadClaim(m.Intent).Pool, lastAdvance) {
 		return
 	}
 	if position != 0 {

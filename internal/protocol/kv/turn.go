@@ -1,8 +1,6 @@
 package kv
 
 import (
-	"time"
-
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -19,6 +17,12 @@ type queuing struct {
 	step     order
 	obstacle []byte
 	needs    []need
+	// awaits is set if the step would rather be kept than answered.
+	awaits bool
+	// refills is for Refills.
+	refills bool
+	// behindAt is the first key at which another is ahead of the step.
+	behindAt []byte
 	// keysInLine are those that the run has used, and that others wait for.
 	keysInLine [][]byte
 }
@@ -171,16 +175,11 @@ func (t Turn) Standing() (ahead int, lastRank uint64, stalled bool) {
 		} else if takers := q.takersAhead(o, n.key, n.left); takers > 0 {
 			ahead, t.needs[i].shuns = max(ahead, takers), depleting
 		}
+		if ahead > 0 && t.behindAt == nil {
+			t.behindAt = n.key
+		}
 	}
 	return ahead, q.lastRank(t.needs), t.blocked && t.obstacle == nil || q.stalls(t.Txn, t.needs)
-}
-
-// SyncTime returns Queue.SyncTime, or zero.
-func (t Turn) SyncTime() time.Duration {
-	if t.basis.Queue == nil {
-		return 0
-	}
-	return t.basis.Queue.SyncTime
 }
 
 // ShowNothing is for a step whose answer tells nothing of the keys. It is then not Blocked, has no changes, and waits for no commit.
@@ -191,6 +190,34 @@ func (t Turn) ShowNothing() {
 
 // Stay takes or keeps a place for the needs that have been told. Without a rank, it gets the next one here.
 func (t Turn) Stay() { t.errand = stays }
+
+// Await asks the leader to keep a step that Stays, and to run it again when it may get further.
+func (t Turn) Await() {
+	if t.awaits = true; t.obstacle == nil {
+		t.obstacle = t.behindAt
+	}
+}
+
+// A Wait is what a step waits for. While one is kept, so are all of a later rank that wait for the same.
+type Wait struct {
+	key         string
+	does, shuns use
+	amount      int64
+}
+
+// Awaits reports whether the run has called Turn.Await.
+func (tx *queuing) Awaits() bool { return tx.awaits }
+
+// Wait returns that of a run which Awaits, and its rank.
+func (tx *queuing) Wait() (_ Wait, rank uint64) {
+	w := Wait{key: string(tx.obstacle)}
+	for _, n := range tx.needs {
+		if string(n.key) == w.key {
+			w.does, w.shuns, w.amount = w.does|n.does, w.shuns|n.shuns, max(w.amount, n.amount)
+		}
+	}
+	return w, tx.step.rank
+}
 
 // Leave is for a step that does nothing else.
 func (t Turn) Leave() { t.errand = leaves }

@@ -135,6 +135,16 @@ func (tx *Txn) load(key []byte) (e table.Entry, present bool) {
 	return e, present
 }
 
+// loadUntimed is load for a hidden entry that changes only along with another, which has been loaded. It may have ended.
+func (tx *Txn) loadUntimed(name []byte) (e table.Entry) {
+	if tx.draft != nil || tx.find(name) >= 0 {
+		e, _ = tx.load(name)
+	} else {
+		tx.basis.read(name, 0, &e)
+	}
+	return e
+}
+
 // read is load into an entry that is zero.
 func (tx *Txn) read(key []byte, e *table.Entry) (present bool) {
 	if i := tx.find(key); i >= 0 {

@@ -7,8 +7,8 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/marks"
 )
 
-// This file answers the steps of a basket.Coordinator that have clauses. None waits for marks: replies come in order, so
-// that could hold up the very step that would take those away. A request waits by asking again, with a place in the kv.Queue.
+// This file answers the steps of a basket.Coordinator that have clauses. A check or a look may wait at its leader, with a
+// place in the kv.Queue. A prepare never does, since its request may have marks elsewhere.
 
 // ballot is one such step.
 type ballot struct {
@@ -34,6 +34,7 @@ func Check(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 		return basket.Vote{Result: basket.Result{Failed: result.Failed, Error: result.Error, Left: result.Left}}
 	}
 	vote := b.wait(basket.Vote{Busy: tx.Blocked(), Result: basket.Result{Left: result.Left}})
+	b.await(vote.Turn)
 	b.ShowNothing()
 	return vote
 }
@@ -81,6 +82,7 @@ func Look(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) (v basket.Vote) 
 	}
 	if v = b.wait(v); tx.Blocked() {
 		v.Busy, v.Stamps, v.Found = true, nil, nil
+		b.await(v.Turn)
 		b.ShowNothing()
 	}
 	return v
@@ -100,7 +102,6 @@ func (b *ballot) turn() (at basket.Turn) {
 	}
 	b.toldNeeds = true
 	at.Ahead, at.LastRank, at.Stalled = b.Standing()
-	at.SyncTime = b.SyncTime()
 	return at
 }
 
@@ -110,6 +111,13 @@ func (b *ballot) wait(v basket.Vote) basket.Vote {
 		b.Stay()
 	}
 	return v
+}
+
+// await follows wait, and has the leader keep a step that is held up.
+func (b *ballot) await(at basket.Turn) {
+	if b.queuing == basket.Stay && !at.Stalled && (b.Blocked() || at.Ahead > 0) {
+		b.Await()
+	}
 }
 
 // rehearse is run for a caller that will roll the changes back.

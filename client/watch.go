@@ -64,6 +64,8 @@ type Change struct {
 	Deleted bool
 	// Expires is when the key's timer ends, or zero if it has none.
 	Expires time.Time
+	// Pool is nil unless the key is one. Its sums are those of GetPoolApprox. When only they change, the key comes again with the same Version.
+	Pool *Pool
 }
 
 // Position is for a proxy that serves snapshots from its own copy, as `tutti gateway` does. It returns a
@@ -171,6 +173,7 @@ type watched struct {
 	positionAsOf instant
 	// troubleSince is when it was last lost, or zero while it is live.
 	troubleSince, retryAt instant
+	pools                 watchedPools
 }
 
 type watchState uint8
@@ -194,6 +197,7 @@ type source struct {
 	positionsAsked bool // since the last mark
 	// parts is the snapshot that is arriving, and partsBytes the room for it. They belong to the stream's goroutine.
 	parts      []Change
+	partsSums  []poolSums
 	partsBytes int
 }
 
@@ -210,6 +214,7 @@ type arrival struct {
 type decoded struct {
 	frame.Frame
 	items []Change
+	sums  []poolSums
 }
 
 func newWatcher(life context.Context, c *Client, prefix string) *watcher {
@@ -341,7 +346,7 @@ func (e *watched) accept(f decoded, now instant) (Event, bool) {
 		e.marksBefore = e.source.marks
 		e.state = live
 		e.snapshotAt = now
-		e.troubleSince = 0
+		e.troubleSince, e.pools = 0, watchedPools{}
 	case f.Kind == frame.Changes && e.state == live:
 		event.Kind = Changes
 	case f.Kind == frame.Position && e.state == live:
@@ -351,8 +356,8 @@ func (e *watched) accept(f decoded, now instant) (Event, bool) {
 	default:
 		return Event{}, false
 	}
-	e.version = event.Version
-	return event, true
+	e.version, event.Items = event.Version, e.pools.join(event.Items, f.sums)
+	return event, event.Kind == Snapshot || len(event.Items) > 0
 }
 
 // lose has an ensemble asked for again: at once if it gets a new route, and otherwise after a pause
@@ -482,7 +487,7 @@ func (w *watcher) open(n *node) *source {
 	}
 	s.room = w.room
 	s.start(w.life, w.prefix, true, receive, func(err error) {
-		s.parts = nil
+		s.parts, s.partsSums = nil, nil
 		deliver(arrival{source: s, bytes: s.partsBytes, err: err})
 	})
 	return s
@@ -500,6 +505,9 @@ func (s *source) decode(chunk []byte) (arrival, error) {
 		for range f.All() {
 			bytes += changeBytes
 		}
+		for range f.AllSums() {
+			bytes += changeBytes
+		}
 		if r.Err() != nil || bytes > 0 && !s.room(bytes) {
 			s.partsBytes += a.bytes
 			if r.Err() != nil {
@@ -511,11 +519,14 @@ func (s *source) decode(chunk []byte) (arrival, error) {
 		for e := range f.All() {
 			s.parts = append(s.parts, changeOf(e, Version(f.Number)))
 		}
+		for pool, sums := range f.AllSums() {
+			s.partsSums = append(s.partsSums, poolSums{string(pool), sums})
+		}
 		if f.Kind != frame.SnapshotPart {
 			f.Entries = nil
-			a.frames = append(a.frames, decoded{f, s.parts})
+			a.frames = append(a.frames, decoded{f, s.parts, s.partsSums})
 			a.bytes += s.partsBytes
-			s.parts, s.partsBytes = nil, 0
+			s.parts, s.partsSums, s.partsBytes = nil, nil, 0
 		}
 	}
 	return a, nil

@@ -246,3 +246,44 @@ func TestAGatewaysSubscribersShareOneWatch(t *testing.T) {
 		t.Error("the gateway did not cut the subscriber off")
 	}
 }
+
+func TestAWatchedPoolShowsWhatIsHeldAndSold(t *testing.T) {
+	t.Parallel()
+	ctx := devtest.Context(t)
+	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4})
+	tutti := dialCluster(t, c)
+	devtest.Must(t, tutti.SetPool(ctx, "{floor}pool", 9))
+	_, _, err := tutti.Take(ctx, client.Claim{Pool: "{floor}pool", Key: "{floor}ann", Amount: 4, TTL: time.Hour})
+	devtest.Must(t, err)
+	next, stop := iter.Pull2(tutti.Watch(ctx, "{floor}pool"))
+	defer stop()
+	reaches := func(want client.Pool) {
+		for {
+			if items := nextEvent(t, next).Items; len(items) != 1 || items[0].Pool == nil {
+				t.Fatalf("the event has %+v", items)
+			} else if *items[0].Pool == want {
+				return
+			}
+		}
+	}
+	reaches(client.Pool{Capacity: 9, Held: 4})
+	versions, err := tutti.Submit(ctx, client.Request{Key: "pay"}, new(client.Basket).Persist("{floor}ann").Increment("invoices", -7))
+	if err != nil || versions[1].Count() != -7 {
+		t.Fatalf("the payment gives %v, %v", versions, err)
+	}
+	reaches(client.Pool{Capacity: 9, Sold: 4})
+	_, err = tutti.Submit(ctx, client.Request{Key: "refund"}, new(client.Basket).IfVersion("{floor}ann", versions[0]).Resize("{floor}ann", 3, 0))
+	devtest.Must(t, err)
+	reaches(client.Pool{Capacity: 9, Sold: 3})
+	_, _, err = tutti.Take(ctx, client.Claim{Pool: "{floor}pool", Key: "{floor}bob", Amount: 2, Max: 5, TTL: 50 * time.Millisecond})
+	devtest.Must(t, err)
+	reaches(client.Pool{Capacity: 9, Held: 2, Sold: 3})
+	reaches(client.Pool{Capacity: 9, Sold: 3})
+
+	caller := dialCaller(t, devtest.Gateway(t, c).Addr)
+	caller.send("SUBSCRIBE watch:{floor}pool")
+	for line, messages := "", bufio.NewReader(caller); !strings.Contains(line, `"held":0,"sold":3}`); {
+		line, err = messages.ReadString('\n')
+		devtest.Must(t, err)
+	}
+}

@@ -35,6 +35,7 @@ var catalog = slices.Concat(
 	basketBugs,
 	ticketBugs,
 	marketBugs, queueBugs,
+	orderBugs,
 	interpreterBugs,
 	scriptBugs,
 	sharingBugs,

@@ -40,7 +40,7 @@ func TestTraceMarket(t *testing.T) { replay(t, runMarket) }
 func runWatchedMarket(n uint64, trace io.Writer) Result { return RunWatched(marketSeed(n), trace) }
 
 func TestWatchedMarkets(t *testing.T) {
-	wanted := []string{"subscriber sees the market", "writes withheld", "CAS.DO across slots refused"}
+	wanted := []string{"subscriber sees the market", "subscriber sees a pool's sums", "writes withheld", "CAS.DO across slots refused"}
 	for _, what := range []mishap{dies, freezes, isLeft, sendsLate} {
 		wanted = append(wanted, string(what)+" at "+basket.PositionCommand)
 	}

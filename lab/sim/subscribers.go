@@ -62,6 +62,8 @@ type subscriber struct {
 	// keys is what it has been told, up to write seq, and parts the snapshot that is arriving.
 	keys, parts map[string]table.Entry
 	seq         table.Seq
+	// sums and partsSums are the same for its pools.
+	sums, partsSums map[string]frame.Sums
 	// instants is what it had after each snapshot and change, in the form of reads.
 	instants []*request
 
@@ -83,7 +85,7 @@ func (s *subscriber) String() string {
 }
 
 func (w *world) subscribe(id quorum.EnsembleID, prefix string) *subscriber {
-	s := &subscriber{w: w, ensemble: id, prefix: prefix, parts: map[string]table.Entry{}}
+	s := &subscriber{w: w, ensemble: id, prefix: prefix, parts: map[string]table.Entry{}, partsSums: map[string]frame.Sums{}}
 	w.subscribers = append(w.subscribers, s)
 	s.carryOn()
 	return s
@@ -159,6 +161,7 @@ func (s *subscriber) connect() {
 	s.live = false
 	s.waiting = false
 	clear(s.parts)
+	clear(s.partsSums)
 	n := s.w.anyNode(func(n *node) bool { return n.peer(s.ensemble) != nil && !n.peer(s.ensemble).Committed().IsZero() })
 	s.node = n
 	if n == nil {
@@ -219,9 +222,10 @@ func (s *subscriber) receive(f frame.Frame) {
 			s.parts[string(e.Key)] = entryOf(e)
 			w.market.glimpse(entryOf(e))
 		}
-		if f.Kind == frame.SnapshotEnd {
+		if s.takeSums(s.partsSums, f); f.Kind == frame.SnapshotEnd {
 			w.reach("snapshot sent")
 			s.keys = s.parts
+			s.sums, s.partsSums = s.partsSums, map[string]frame.Sums{}
 			s.parts = map[string]table.Entry{}
 			s.live = true
 			s.arriveAt(table.Seq(f.Number))
@@ -229,6 +233,7 @@ func (s *subscriber) receive(f frame.Frame) {
 	case frame.Changes:
 		w.require(s.live, "%v gets changes without a snapshot", s)
 		w.require(table.Seq(f.Number) != s.seq, "%v gets write %d twice", s, s.seq)
+		s.takeSums(s.sums, f)
 		for e := range f.All() {
 			w.require(e.Version == 0 || s.seq < table.Seq(e.Version) && e.Version <= f.Number, "%v goes from write %d to %d, and gets %q with version %d", s, s.seq, f.Number, e.Key, e.Version)
 			s.apply(entryOf(e))
@@ -240,6 +245,16 @@ func (s *subscriber) receive(f frame.Frame) {
 
 func entryOf(e frame.Entry) table.Entry {
 	return table.Entry{Key: e.Key, Value: e.Value, Version: table.Seq(e.Version), Expiry: table.Timer(e.Expiry)}
+}
+
+func (s *subscriber) takeSums(into map[string]frame.Sums, f frame.Frame) {
+	for pool, sums := range f.AllSums() {
+		s.w.reach("subscriber sees a pool's sums")
+		s.w.require(s.covers(pool) && sums.Held >= 0 && sums.Sold >= 0, "%v is told that %q has %+v", s, pool, sums)
+		if into[string(pool)] = sums; !sums.IsPool {
+			delete(into, string(pool))
+		}
+	}
 }
 
 func (s *subscriber) apply(e table.Entry) {
@@ -379,5 +394,28 @@ func (w *world) checkSubscribersArrive() {
 		}
 		w.require(maps.EqualFunc(s.keys, want, table.Entry.Equal), "stream stops short: %v has %q, and the store %q",
 			s, slices.Sorted(maps.Keys(s.keys)), slices.Sorted(maps.Keys(want)))
+		sums := s.sumsAmong(stored)
+		w.require(maps.Equal(s.sums, sums), "wrong sums: %v has %v, and the claims come to %v", s, s.sums, sums)
 	}
+}
+
+// sumsAmong counts those of the subscriber's pools afresh from their claims, of which none may be marked or have ended.
+func (s *subscriber) sumsAmong(stored table.Snapshot) map[string]frame.Sums {
+	all := map[string]frame.Sums{}
+	for e := range stored.All() {
+		pool, claim := e.Key, table.ReadClaim(e)
+		if !e.IsPool() {
+			pool = claim.Pool
+		}
+		sums := all[string(pool)]
+		if sums.IsPool = true; e.Expiry == 0 {
+			sums.Sold += claim.Amount
+		} else {
+			sums.Held += claim.Amount
+		}
+		if pool != nil && s.covers(pool) {
+			all[string(pool)] = sums
+		}
+	}
+	return all
 }

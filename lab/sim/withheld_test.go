@@ -49,13 +49,15 @@ func (w *rowWatcher) history() string {
 			if w.kinds = append(w.kinds, f.Kind); f.Kind == frame.Mark {
 				w.progress = f.SinceToken()
 			}
+			hasKeys := false
 			for e := range f.All() {
+				hasKeys = true
 				name := strings.TrimPrefix(string(e.Key), "{b}")
 				if w.keys[name] = true; e.Version == 0 {
 					delete(w.keys, name)
 				}
 			}
-			if w.woken = w.woken || f.Kind == frame.Woken; f.Kind == frame.Changes || f.Kind == frame.SnapshotEnd {
+			if w.woken = w.woken || f.Kind == frame.Woken; f.Kind == frame.Changes && hasKeys || f.Kind == frame.SnapshotEnd {
 				w.copies = append(w.copies, fmt.Sprint(slices.Sorted(maps.Keys(w.keys))))
 				if w.check != nil {
 					w.check(f)

@@ -95,7 +95,7 @@ func (e *Ending) searchSlots(p *page, slots []slot, visit func(key []byte)) Time
 	return soonest
 }
 
-// WithPrefix yields the keys that were present, and whose names start with prefix.
+// WithPrefix is All for the entries whose names start with prefix.
 func (s Snapshot) WithPrefix(prefix string) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		for i := range s.pages {
@@ -105,8 +105,7 @@ func (s Snapshot) WithPrefix(prefix string) iter.Seq[Entry] {
 				if len(key) < len(prefix) || string(key[:len(prefix)]) != prefix {
 					continue
 				}
-				e := p.entry(slot)
-				if shown, _ := e.Shown(); s.Present(e) && !yield(shown) {
+				if !yield(p.entry(slot)) {
 					return
 				}
 			}

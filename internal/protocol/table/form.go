@@ -167,6 +167,9 @@ func charge(keyBytes, valueBytes int) int64 {
 // Records returns the sums of the entries that are not Plain.
 func (t *Table) Records() Records { return t.records }
 
+// HasRecords reports whether there is any such entry.
+func (t *Table) HasRecords() bool { return t.records.entries > 0 }
+
 // Weighed returns what a change does to the room that clients' keys need, as a change from one entry to another,
 // or false if it needs none. Room for an undecided write is found when its key is marked, so settling never needs any.
 func Weighed(old, change Entry) (from, to Entry, counts bool) {

@@ -45,6 +45,16 @@ func (t *Table) Frozen() *Table {
 	return &frozen
 }
 
+// Keys returns a table in which to look the entries up, and nothing else, together with the horizon.
+func (s Snapshot) Keys() (*Table, *Horizon) {
+	t := &Table{hasher: s.hasher}
+	for i := range s.pages {
+		t.keys += len(s.pages[i].slots)
+	}
+	t.directory.setPages(s.pages)
+	return t, s.horizon
+}
+
 // Digest returns the digest that the table had.
 func (s Snapshot) Digest() Digest { return s.digest }
 

@@ -42,6 +42,7 @@ type Feed struct {
 	doubts *marks.OpenParts
 	making []table.Entry
 	now    table.Times
+	sums   summing
 
 	// audience belongs to the hub. That takes topicsMu to add or remove a topic, for the sake of Watches.
 	audience
@@ -165,6 +166,9 @@ func (f *Feed) Write(seq table.Seq, changes []table.Entry, keys *table.Table, ho
 		if shown, visible := asSeen(change, keys, horizon); visible {
 			encoded = dated(shown, now).Append(encoded)
 		}
+		if f.doubts != nil && (change.Kind != table.Plain || keys.HasRecords()) {
+			f.sums.expect(change, keys, horizon, f)
+		}
 	}
 	r.changes, f.making, f.now = encoded, changes, now
 	f.uncommitted = append(f.uncommitted, r)
@@ -190,7 +194,7 @@ func dateAll(events []marks.PartEvent, now table.Times) {
 }
 
 // asSeen returns a change as clients see it, or false if they could not tell that it was made. They cannot see
-// the horizon, a mark that comes or is released, a guard that comes, a pool's sums, or a sweep of a key that has ended already.
+// the horizon, a mark that comes or is released, a guard that comes, or a sweep of a key that has ended already.
 func asSeen(change table.Entry, keys *table.Table, horizon *table.Horizon) (table.Entry, bool) {
 	shown, present := change.Shown()
 	if present && change.Kind == table.Plain && !change.Guarded && keys.Records().Marked == 0 {
@@ -220,6 +224,7 @@ func (f *Feed) Applied(keys *table.Table, before, after *table.Horizon, now mono
 	if f.doubts != nil {
 		r.doubts = f.doubts.Follow(r.seq, f.making, keys, after)
 		dateAll(r.doubts, f.now)
+		r.changes = f.sums.appendNews(r.changes, r.seq, keys, after)
 	}
 	r.madeAt, f.making = now, nil
 }

@@ -273,7 +273,7 @@ func (a *audience) match(changes []byte, visit func(t *topic, entry []byte)) {
 		return
 	}
 	for r, start := codec.NewReader(changes), 0; r.More(); {
-		key := table.ReadEntry(&r).Key
+		key, _ := frame.Subject(table.ReadEntry(&r).Key)
 		end := len(changes) - r.Len()
 		topicsOf(a, key, func(t *topic) { visit(t, changes[start:end]) })
 		start = end

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -42,8 +43,17 @@ func (s *snapshot) amend(entries []byte) {
 
 // all yields the entries as a frame has them.
 func (s *snapshot) all(yield func(table.Entry) bool) {
+	offer := func(e table.Entry) bool {
+		_, amended := s.amended[string(e.Key)]
+		return amended || yield(e)
+	}
+	var tx kv.Txn
+	keys, horizon := s.keys.Keys()
 	for e := range s.keys.WithPrefix(s.prefix) {
-		if _, amended := s.amended[string(e.Key)]; !amended && !yield(dated(e, s.takenAt)) {
+		if shown, _ := e.Shown(); s.keys.Present(e) && !offer(dated(shown, s.takenAt)) {
+			return
+		}
+		if e = e.Unmarked(); e.IsPool() && !offer(sumsEntry(e.Key, sumsOf(&tx, e.Key, keys, horizon), s.seq)) {
 			return
 		}
 	}

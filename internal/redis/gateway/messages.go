@@ -71,6 +71,9 @@ func encodedSize(item client.Change) int {
 	if !item.Expires.IsZero() {
 		size += len(`,"expires":9223372036854775807`)
 	}
+	if item.Pool != nil {
+		size += len(`,"held":9223372036854775807,"sold":9223372036854775807`)
+	}
 	return size
 }
 
@@ -101,6 +104,9 @@ func encodeItem(item client.Change, size int) []byte {
 	b = strconv.AppendUint(append(b, `,"version":`...), uint64(item.Version), 10)
 	if !item.Expires.IsZero() {
 		b = strconv.AppendInt(append(b, `,"expires":`...), item.Expires.UnixMilli(), 10)
+	}
+	if item.Pool != nil {
+		b = fmt.Appendf(b, `,"held":%d,"sold":%d`, item.Pool.Held, item.Pool.Sold)
 	}
 	return append(b, '}')
 }

@@ -45,6 +45,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [restarts](restarts.md) | showing that a disk is current; going on after a power cut with a machine missing |
 | [learners](learners.md) | why an incoming peer is proven before the joint view; five smaller stalls |
 | [saved-replies](saved-replies.md), [pools](pools.md) | requests that can be sent again, and their budget; a quantity whose holds come back by themselves |
+| [rules-of-an-order](rules-of-an-order.md) | limits that change, partial refunds, counters, room for a payment, and showing what is left |
 | [across-slots](across-slots.md) | one request on many slots: the protocol, why it is safe, and what it costs |
 | [seeing-through-marks](seeing-through-marks.md) | one view of undecided keys for expiry, pools, votes and subscribers |
 | [eras](eras.md) | replacing a lost root: first shut the old one out, then ask what it did |

@@ -21,7 +21,7 @@ var watchBugs = []mutant{
 	{"watch-repeats-expiry", "subscribers hear of an expiry again when the key is swept",
 		[]edit{{"protocol/watch", "present && !horizon.Ends(stored)", "present"}}},
 	{"snapshot-shows-ended", "a snapshot has keys that have ended and are not swept yet",
-		[]edit{{"protocol/table", "s.Present(e) && !yield(shown) {", "!IsHorizon(e.Key) && !yield(shown) {"}}},
+		[]edit{{"protocol/watch", "s.keys.Present(e) && !offer(dated(shown, s.takenAt)) {", "e.Form() < table.Unseen && !table.IsHorizon(e.Key) && !offer(dated(shown, s.takenAt)) {"}}},
 	{"watched-expiry-waits", "a watched ensemble is as slow to end holds as any other",
 		[]edit{{"protocol/ensemble", "x.promptUntil || l.feed.Wanted()", "x.promptUntil"}}},
 	{"watched-short-hold-waits", "a watched hold is not looked at before the leader's next ordinary tick",

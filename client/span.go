@@ -17,8 +17,9 @@ import (
 // Span is a command on keys of several slots that a proxy passes on for one of its callers. It is what
 // `tutti gateway` uses; an application has [Client.Submit] and [Client.Do].
 type Span struct {
-	// Args is CAS.DO, MGET, EXISTS, MSET, MSETNX, DEL or UNLINK. It is not copied, and must never change.
-	Args [][]byte
+	// Request and Several are as basket.ParseAny returns them. Their arguments are not copied, and must never change.
+	Request basket.Request
+	Several basket.Several
 	// Room bounds the values in the reply. A read that would exceed it gets TOOBIG, with their size.
 	Room int
 	// Group, Payer and Sender are as in a Relay.
@@ -33,13 +34,11 @@ type Span struct {
 func (c *Call) Span(s Span) {
 	c.describe(kindSpan, true, "")
 	c.slot, c.relay = 0, Relay{Group: s.Group, Payer: s.Payer, Sender: s.Sender}
-	request, several, err := basket.ParseAny(s.Args)
-	if c.invalid = err; err == nil {
-		if request.Room = min(s.Room, basket.MaxRoom); s.Sender != nil {
-			request.Caller = s.Sender.Caller()
-		}
-		c.named = &named{request: request, several: several, usher: s.Usher}
+	request := s.Request
+	if request.Room = min(s.Room, basket.MaxRoom); s.Sender != nil {
+		request.Caller = s.Sender.Caller()
 	}
+	c.named = &named{request: &request, several: s.Several, usher: s.Usher}
 }
 
 // CallOff has a Span that is under way end as soon as its outcome is final. The call must not be used for another.

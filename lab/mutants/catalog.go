@@ -21,6 +21,7 @@ var catalog = slices.Concat(
 	progressBugs,
 	replyBugs,
 	admissionBugs,
+	sequenceBugs,
 	hangUpBugs,
 	timeBugs,
 	elapsedBugs,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/mux"
 )
 
@@ -44,7 +45,10 @@ type piped struct {
 	from   *connection
 	uses   admission.Footprint
 	ticket *admission.Ticket
-	doubt  admission.RetryState
+	// request is nil unless it spans slots, and place unless it has joined its connection's sequence.
+	request *basket.Request
+	place   *admission.Place
+	doubt   admission.RetryState
 	// It reached the gateway's socket at arrived, and was read at entered. ended is when it was answered.
 	arrived, entered, ended time.Duration
 	// onlyReads is set if no write came with it. ahead is the writes of its connection that were unanswered when it was read.
@@ -65,8 +69,9 @@ type piped struct {
 }
 
 type connection struct {
-	number uint32
-	order  admission.Order[*convoy]
+	number   uint32
+	order    admission.Order[*convoy]
+	sequence admission.Sequence
 	admission.Connection
 	// unread is in its socket.
 	unread []*piped
@@ -81,12 +86,12 @@ type connection struct {
 	lostTime bool
 }
 
-// convoy holds turns, either for commands that follow each other in one slot, or for one across slots.
+// convoy is commands that follow each other in one slot, or one across slots, which has no turn. A rearguard has a place and no commands.
 type convoy struct {
-	from    *connection
-	turns   []admission.Turn[*convoy]
-	awaited int
-	waiting []*piped
+	from      *connection
+	turn      *admission.Turn[*convoy]
+	rearguard *admission.Place
+	waiting   []*piped
 	// answered is when the last command that it waited for was.
 	answered time.Duration
 }
@@ -132,29 +137,69 @@ func (g *gateway) takeIn(from *connection) {
 	p.ticket = g.fence.Enter(admission.Arrival{Uses: p.uses, From: &from.Connection, Now: g.instant(g.now), OnlyReads: p.onlyReads})
 	g.noteLoads(p)
 	g.say(nil, "%v is taken in at stage %d", p, p.ticket.Stage())
-	slots, order := p.uses.Slots(), &from.order
-	if last := order.Last(slots[0]); last != nil && len(slots) == 1 && len(last.Holder.turns) == 1 {
+	slots, order, sequence := p.uses.Slots(), &from.order, &from.sequence
+	if p.request != nil {
+		g.takeInSpan(p, slots)
+		return
+	}
+	if sequence.Has(slots[0]) {
+		p.place = new(admission.Place)
+		sequence.Join(p.place, p.uses)
+	}
+	if last := order.Last(slots[0]); last != nil && last.Holder.rearguard == nil {
 		last.Holder.waiting = append(last.Holder.waiting, p)
 		return
 	}
-	c := &convoy{from: p.from, turns: make([]admission.Turn[*convoy], len(slots)), awaited: 1, waiting: []*piped{p}}
-	for i, slot := range slots {
-		if c.turns[i].Slot, c.turns[i].Holder = slot, c; !order.Join(&c.turns[i]) {
-			c.awaited++
-		}
+	if c := (&convoy{from: from, waiting: []*piped{p}}); c.join(slots[0]) {
+		g.advance(c)
 	}
-	g.takeTurn(c, 0)
 }
 
-func (g *gateway) takeTurn(c *convoy, answered time.Duration) {
+func (c *convoy) join(slot int) (come bool) {
+	c.turn = &admission.Turn[*convoy]{Slot: slot, Holder: c}
+	return c.from.order.Join(c.turn)
+}
+
+func (g *gateway) takeInSpan(p *piped, slots []int) {
+	from := p.from
+	for _, slot := range slots {
+		if !from.sequence.Has(slot) && from.order.Last(slot) != nil {
+			c := &convoy{from: from, rearguard: new(admission.Place)}
+			c.join(slot)
+			from.sequence.JoinSlot(c.rearguard, slot)
+		}
+	}
+	p.place = new(admission.Place)
+	from.sequence.JoinSpan(p.place, p.request)
+	g.advance(&convoy{from: from, waiting: []*piped{p}})
+}
+
+func (g *gateway) resume(c *convoy, answered time.Duration) {
 	c.answered = max(c.answered, answered)
-	if c.awaited--; c.awaited == 0 {
-		g.advance(c)
+	g.advance(c)
+}
+
+// mayStart reports whether a convoy's first command need wait for no other of its connection. Otherwise it advances later.
+func (g *gateway) mayStart(c *convoy) bool {
+	p := c.waiting[0].place
+	if p == nil {
+		return true
+	}
+	p.Wake = func(answered mono.Time) { g.resume(c, answered.Sub(g.instant(0))) }
+	return p.Start()
+}
+
+func (g *gateway) vacate(c *convoy, p *admission.Place) {
+	if p != nil {
+		c.from.sequence.Leave(p).Run(g.instant(c.answered))
 	}
 }
 
 func (g *gateway) advance(c *convoy) {
 	for len(c.waiting) > 0 {
+		if !g.mayStart(c) {
+			return
+		}
 		first := c.waiting[0]
 		left := first.doubt.Left(g.instant(g.now), max(first.entered, c.answered)+answerWithin-g.now)
 		switch {
@@ -173,10 +218,11 @@ func (g *gateway) advance(c *convoy) {
 		}
 		return
 	}
-	for i := range c.turns {
-		if next := c.from.order.Leave(&c.turns[i]); next != nil {
-			g.takeTurn(next.Holder, c.answered)
-		}
+	if g.vacate(c, c.rearguard); c.turn == nil {
+		return
+	}
+	if next := c.from.order.Leave(c.turn); next != nil {
+		g.resume(next.Holder, c.answered)
 	}
 }
 
@@ -235,11 +281,11 @@ func (g *gateway) insist() {
 func (g *gateway) sendRun(c *convoy, startBy time.Duration) {
 	var run []admission.Sent
 	pace := admission.Prompt
-	if len(c.turns) > 1 || g.chance(0.2) {
+	if c.turn == nil || g.chance(0.2) {
 		pace = admission.Slow
 	}
 	for i, p := range c.waiting {
-		if i > 0 && p.isWrite() && !run[i-1].Writes || !p.ticket.Launch(pace) {
+		if i > 0 && p.isWrite() && !run[i-1].Writes || i > 0 && p.place != nil && !p.place.MayStart() || !p.ticket.Launch(pace) {
 			break
 		}
 		g.moment++
@@ -304,4 +350,5 @@ func (g *gateway) answer(c *convoy, told admission.Fate) {
 	for _, wake := range g.fence.Leave(p.ticket, g.instant(c.answered)) {
 		wake()
 	}
+	g.vacate(c, p.place)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/redis/command"
 )
 
@@ -56,7 +57,9 @@ func (g *gateway) newPiped(from *connection, arrived time.Duration, kinds [][5]s
 	call, specs := command.Call{Args: bytes.Fields([]byte(p.words))}, slices.Concat(command.All, command.Scripts)
 	call.Spec = specs[slices.IndexFunc(specs, func(s *command.Spec) bool { return s.Name == string(call.Args[0]) })]
 	call.AddTo(&p.uses)
-	p.doubt.Keep = call.Keep()
+	if p.doubt.Keep = call.Keep(); len(p.uses.Slots()) > 1 {
+		p.request, _, _ = basket.ParseAny(call.Args)
+	}
 	g.commands = append(g.commands, p)
 	return p
 }
@@ -124,7 +127,13 @@ func (g *gateway) checkPassing(first, second *piped) {
 	sharesSlot := meet(all(first), all(second), len("{a}"))
 	switch {
 	case first.from == second.from:
-		g.require(first.id < second.id || !sharesSlot, "%v overtakes %v", first, second)
+		// TestPipelines has the baskets that overlap.
+		overlap := first.request != nil && second.request != nil && !meet(all(first), second.writes, 0) && !meet(first.writes, all(second), 0) &&
+			first.isWrite() && second.isWrite()
+		sharesKey := meet(slices.Concat(all(first), first.frees), slices.Concat(all(second), second.frees), 0)
+		takeAndRelease := len(first.takes) > 0 && len(second.frees) > 0 && first.request != nil
+		inOrder := first.request == nil && second.request == nil && sharesSlot || sharesKey && !overlap && !takeAndRelease
+		g.require(first.id < second.id || !inOrder, "%v overtakes %v", first, second)
 	case sharesSlot && second.isWrite() && second.from.hangsUp <= first.arrived:
 		g.require(false, "%v passes %v, whose caller had hung up", first, second)
 	case shows && second.enteredAt < first.enteredAt:

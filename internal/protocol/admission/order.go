@@ -1,7 +1,7 @@
 package admission
 
-// Turn is a place among one connection's commands on a slot. Its holder has one command across slots, or some that
-// follow each other in this one, which it sends in runs. It must not move while it is in an Order.
+// Turn is a place among one connection's commands of one slot. Its holder has some that follow each other, which it
+// sends in runs. It must not move while it is in an Order.
 type Turn[Holder any] struct {
 	Slot   int
 	Holder Holder
@@ -9,11 +9,7 @@ type Turn[Holder any] struct {
 	behind, chain *Turn[Holder]
 }
 
-// IsAwaited reports whether another turn is behind it. It counts as a call of its Order.
-func (t *Turn[Holder]) IsAwaited() bool { return t.behind != nil }
-
-// Order has the turns of one connection, whatever their verbs: reads, checks and takes do not commute when somebody
-// else writes in between. It goes by slots, since a script or a pool depends on keys that no command names.
+// Order has the turns of one connection. It goes by slots, since that costs least, and a run needs only one commit.
 // Its calls must not overlap.
 //
 // Nearly every command adds a turn and takes it out again, which costs several times as much in a map. A client that

@@ -132,6 +132,8 @@ type Request struct {
 	Ensembles int
 	// LastLoss is the generation in which, by the name that its sender has for the cluster, data was last given up.
 	LastLoss uint32
+	// Stepwise is set if its sender must see an Outlook before the request is committed or refused.
+	Stepwise bool
 }
 
 var (

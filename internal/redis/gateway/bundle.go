@@ -85,7 +85,7 @@ func (c *caller) Bundle(read *resp.Pipelined) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	ahead := c.order.Last(read.Slot)
-	if ahead != nil && ahead.Holder != b {
+	if ahead != nil && ahead.Holder != b || c.sequence.Has(read.Slot) {
 		return false
 	}
 	if b == nil {

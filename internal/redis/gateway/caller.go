@@ -40,8 +40,9 @@ type caller struct {
 	// onlyReads is as in Expect.
 	onlyReads bool
 
-	mu    sync.Mutex
-	order admission.Order[holder]
+	mu       sync.Mutex
+	order    admission.Order[holder]
+	sequence admission.Sequence
 }
 
 func (g *Gateway) newCaller(from netip.Addr, sender *resp.Sender, account *account, charged *fair.Account) *caller {
@@ -93,6 +94,10 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 
 // lineUp puts a command behind the others of its slot. It is called with mu held.
 func (c *caller) lineUp(f *resp.Forwarded) {
+	if c.sequence.Has(f.Slot) {
+		f.Place = new(admission.Place)
+		c.sequence.Join(f.Place, f.Uses)
+	}
 	if last := c.order.Last(f.Slot); last != nil {
 		if l, isLine := last.Holder.(*line); isLine {
 			l.arrivals = append(l.arrivals, f)

@@ -11,7 +11,7 @@ import (
 
 // This file gives package admission its clock and its timers. Every command is taken in here, however it then travels.
 
-// holder is a line, a bundle or a span.
+// holder is a line, a bundle or a rearguard.
 type holder interface {
 	// takeTurn is called when a turn has come that did not at once. The time is when the cluster last answered a
 	// command that it has waited for, or zero.
@@ -25,16 +25,6 @@ func later(a, b time.Time) time.Time {
 		return b
 	}
 	return a
-}
-
-// endTurn starts whatever is next in a slot.
-func (c *caller) endTurn(t *turn, answered time.Time) {
-	c.mu.Lock()
-	next := c.order.Leave(t)
-	c.mu.Unlock()
-	if next != nil {
-		next.Holder.takeTurn(answered)
-	}
 }
 
 // Expect implements resp.Upstream. After a pause, a write may still be in its socket though its caller has given up and sent a read.
@@ -65,16 +55,19 @@ func (g *Gateway) recall(commands ...*resp.Forwarded) {
 }
 
 // reply or fail must end each command that has entered.
-func (g *Gateway) reply(f *resp.Forwarded, reply []byte) {
-	if f.Ticket != nil {
-		g.leave(f.Ticket, time.Now())
+func (c *caller) reply(f *resp.Forwarded, reply []byte) {
+	if f.Ticket != nil || f.Place != nil {
+		now := time.Now()
+		c.gateway.leave(f.Ticket, now)
+		c.vacate(f.Place, now)
 	}
 	f.Reply(reply)
 }
 
 // fail is told when the cluster last answered a command that f has waited for, which may be zero.
-func (g *Gateway) fail(f *resp.Forwarded, answered time.Time, err *wire.Error) {
-	g.leave(f.Ticket, answered)
+func (c *caller) fail(f *resp.Forwarded, answered time.Time, err *wire.Error) {
+	c.gateway.leave(f.Ticket, answered)
+	c.vacate(f.Place, answered)
 	f.Fail(err)
 }
 

@@ -209,7 +209,7 @@ func TestAWriteThatIsPassedNeverApplies(t *testing.T) {
 		var up atomic.Bool
 		g := gatewayTo(t, choosy{newTestNode(l), kv.Electing, func(r *kv.Request) bool { return r.Slot == slot.Of("b") && !up.Load() }}, l)
 		c := call(t, g)
-		c.send("GET b", "MSET a late b late", "SET {a}2 late")
+		c.send("GET b", "MSET a late b late", "MSET a late {a}2 late")
 		await(t, "the writes have been taken in", func() bool { return g.fences("{a}2") })
 		call(t, g).script("MGET a {a}2 => [nil nil]")
 		up.Store(true)

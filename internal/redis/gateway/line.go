@@ -137,19 +137,19 @@ func (l *line) advance() {
 	for l.caller.refill(l) {
 		// The line has a command, so the caller's account cannot change.
 		account, now := l.caller.account, time.Now()
-		l.noteAnswer(now)
+		if l.noteAnswer(now); !l.mayStart() {
+			return
+		}
 		cluster := account.client.Load()
 		if cluster == nil {
 			l.obstacle = account.lastTrouble()
 		}
-		l.failHopeless(now)
-		fenced := len(l.waiting) > 0 && l.waiting[0].Ticket.Stage() == admission.Waiting
 		switch {
-		case len(l.waiting) == 0:
+		case l.failHopeless(now):
 			continue
 		case cluster == nil:
 			time.AfterFunc(l.retryPause(now), l.advance)
-		case fenced:
+		case l.waiting[0].Ticket.Stage() == admission.Waiting:
 			l.caller.gateway.awaitFence(l.waiting[0].Ticket, l.deadline(l.waiting[0]), l.takeTurn)
 		case !l.prepare(now):
 			continue
@@ -159,6 +159,16 @@ func (l *line) advance() {
 		return
 	}
 	l.free()
+}
+
+// mayStart reports whether the first command need wait for no request across slots. Otherwise the line advances later.
+func (l *line) mayStart() bool {
+	p := l.waiting[0].Place
+	if p == nil {
+		return true
+	}
+	p.Wake = func(answered mono.Time) { l.takeTurn(l.caller.gateway.pauses.timeOf(answered)) }
+	return l.caller.start(p)
 }
 
 // retryPause is as long again as the line has waited already. A flood has tens of thousands of lines, whose
@@ -175,7 +185,8 @@ func (c *caller) isCostly(f *resp.Forwarded, now time.Time) bool {
 }
 
 // failHopeless ends the first commands, for as long as their time is up or the fence has refused them. Deadlines rise along a line.
-func (l *line) failHopeless(now time.Time) {
+// It reports whether there were any.
+func (l *line) failHopeless(now time.Time) bool {
 	failed := 0
 	for _, f := range l.waiting {
 		if now.Before(l.deadline(f)) && f.Ticket.Stage() != admission.Refused {
@@ -185,10 +196,11 @@ func (l *line) failHopeless(now time.Time) {
 		failed++
 	}
 	l.dropFirst(failed)
+	return failed > 0
 }
 
 func (l *line) fail(f *resp.Forwarded, err *wire.Error) {
-	l.caller.gateway.fail(f, l.answered, err)
+	l.caller.fail(f, l.answered, err)
 }
 
 // failWhere ends the commands for which reason returns an error. No run may be under way.
@@ -246,14 +258,14 @@ func nextRun(commands []*resp.Forwarded) []*resp.Forwarded {
 	return commands
 }
 
-// launchRun launches as much of the next run as the fence lets go. It returns the number of commands, and how many of those write.
+// launchRun launches as much of the next run as the fence and the sequence let go. It returns the number of commands, and how many of those write.
 func (l *line) launchRun() (length, writes int) {
 	pace := admission.Prompt
 	if l.costly {
 		pace = admission.Slow
 	}
 	for _, f := range nextRun(l.waiting) {
-		if !f.Ticket.Launch(pace) {
+		if !l.caller.mayStart(f.Place) || !f.Ticket.Launch(pace) {
 			break
 		}
 		length++
@@ -306,7 +318,7 @@ func (l *line) gotReplies(replies []mux.Reply) {
 			l.fail(l.waiting[i], errUnknown)
 		} else {
 			l.justAnswered = true
-			l.caller.gateway.reply(l.waiting[i], replies[i].Body)
+			l.caller.reply(l.waiting[i], replies[i].Body)
 		}
 	}
 	if l.dropFirst(over); over < len(replies) {

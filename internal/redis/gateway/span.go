@@ -8,28 +8,32 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/admission"
-	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/redis/resp"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // span is a command whose keys are in several slots. The Go client coordinates it.
-// It starts once it has its turn in each of those, and takes effect by the one step before which Waiting is asked.
+// It starts when its caller's sequence lets it, and takes effect by the one step before which Waiting is asked.
 type span struct {
 	caller *caller
 	// account is the caller's, which may change as soon as the command has been answered.
 	account *account
 	command *resp.Forwarded
-	args    command.Args
+	request *basket.Request
+	several basket.Several
+	slots   []int
 	// room is how much of the command's ReplyLimit is for values.
 	room  int
 	call  client.Call
-	turns []turn
-	// awaited counts the turns that have not come, or else a wait at the fence. Until it is zero, it and answered are under the caller's lock.
-	awaited int
-	// answered is as in a line.
-	answered time.Time
+	place admission.Place
+	// answered is as in a line, and started is when the call was.
+	answered, started time.Time
+	// asking has an answer only while the call waits for a verdict. verdict is the last that it has had.
+	asking  plea
+	verdict admission.Verdict
 	// review is nil unless the call is under way. It is under the caller's lock.
 	review *time.Timer
 }
@@ -38,96 +42,92 @@ type span struct {
 const valueCopies = 4
 
 // Span implements resp.Upstream.
-func (c *caller) Span(f *resp.Forwarded, call command.Call) {
-	s := &span{caller: c, account: c.account, command: f, args: call.Args, room: f.ReplyLimit / valueCopies}
+func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket.Several) {
+	s := &span{caller: c, account: c.account, command: f, request: request, several: several, slots: f.Uses.Slots()}
+	s.room, s.answered = f.ReplyLimit/valueCopies, f.Arrived
 	s.call.Done = func(*client.Call) { s.ended() }
-	slots := f.Uses.Slots()
-	s.turns, s.awaited = make([]turn, len(slots)), 1
+	s.place.Wake = func(answered mono.Time) { s.resume(c.gateway.pauses.timeOf(answered)) }
 	c.mu.Lock()
-	for i, slot := range slots {
-		if s.turns[i] = (turn{Slot: slot, Holder: s}); !c.order.Join(&s.turns[i]) {
-			s.awaited++
-		}
+	for _, slot := range s.slots {
+		c.guardRear(slot)
 	}
-	f.Ticket = c.enter(f.Uses, time.Now())
+	c.sequence.JoinSpan(&s.place, request)
+	f.Place, f.Ticket = &s.place, c.enter(f.Uses, time.Now())
 	c.mu.Unlock()
-	c.detours.add(s, slots)
-	s.takeTurn(f.Arrived)
+	c.detours.add(s, s.slots)
+	s.start()
 }
 
-// takeTurn implements holder.
-func (s *span) takeTurn(answered time.Time) {
-	s.caller.mu.Lock()
-	s.answered = later(s.answered, answered)
-	s.awaited--
-	starts := s.awaited == 0
-	s.caller.mu.Unlock()
-	if starts {
+// resume follows a wait for other commands. The time is as for a holder's takeTurn.
+func (s *span) resume(answered time.Time) {
+	if s.answered = later(s.answered, answered); s.asking.answer != nil {
+		s.ask(true)
+	} else {
 		s.start()
 	}
 }
 
 func (s *span) start() {
 	c, f := s.caller, s.command
+	if !c.start(&s.place) {
+		return
+	}
+	s.started, s.verdict = time.Now(), admission.Send
 	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
-	s.call.Timeout = time.Until(deadline)
+	s.call.Timeout = deadline.Sub(s.started)
 	switch {
-	case f.Writes && c.hungUpBy(c.gateway.pauses.instant(time.Now())):
+	case f.Writes && c.hungUpBy(c.gateway.pauses.instant(s.started)):
 		s.fail(errHungUp)
 	case s.call.Timeout <= 0 && cluster == nil:
 		s.fail(notApplied(c.account.lastTrouble()))
 	case s.call.Timeout <= 0, f.Ticket.Stage() == admission.Refused:
 		s.fail(neverSent(f.Ticket, nil))
 	case cluster == nil:
+		s.HeldUp()
 		time.AfterFunc(retryAfter, s.start)
 	case f.Ticket.Stage() == admission.Waiting:
-		s.awaited++
-		c.gateway.awaitFence(f.Ticket, deadline, s.takeTurn)
+		s.HeldUp()
+		c.gateway.awaitFence(f.Ticket, deadline, s.resume)
 	default:
-		s.call.Span(client.Span{Args: s.args, Room: s.room, Sender: s, Payer: c.payer, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
-		s.watchForOutage(cluster)
+		s.call.Span(client.Span{Request: *s.request, Several: s.several, Room: s.room, Sender: s, Usher: s,
+			Payer: c.payer, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
+		s.watch(cluster)
 		cluster.Start(&s.call)
 	}
 }
 
-// watchForOutage calls off an undecided span that needs a slot which is down, once it keeps its caller's later commands from a sound one.
-// A shorter outage than one command's time may be a failover, which it must wait out.
-func (s *span) watchForOutage(cluster *client.Client) {
+// watch keeps a slow span from holding up its caller's later ones. They may mark before it. And if it needs a slot which is down, it
+// is called off once it keeps them from a sound one. A shorter outage than one command's time may be a failover, which it must wait out.
+func (s *span) watch(cluster *client.Client) {
 	const every = 20 * time.Millisecond
 	c, ticket := s.caller, s.command.Ticket
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s.review = time.AfterFunc(every, func() {
+	var review *time.Timer
+	review = time.AfterFunc(every, func() {
+		s.HeldUp()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if s.review == nil {
+		if s.review != review {
 			return
 		}
-		if ticket.Stage() != admission.Launched && slices.ContainsFunc(s.spared(answerWithin), (*turn).IsAwaited) {
+		if ticket.Stage() != admission.Launched && s.place.IsAwaited() && s.isPartlyDown(answerWithin) {
 			cluster.CallOff(&s.call)
 		} else {
-			s.review.Reset(every)
+			review.Reset(every)
 		}
 	})
+	s.review = review
 }
 
-// spared returns the turns in sound slots, if any of the others has been down for so long.
-func (s *span) spared(downFor time.Duration) (sound []*turn) {
+// isPartlyDown reports whether some of its slots have been down for so long, and others have not.
+func (s *span) isPartlyDown(downFor time.Duration) bool {
 	cluster := s.account.client.Load()
 	if cluster == nil {
-		return nil
+		return false
 	}
-	if isDown := cluster.Outage(downFor); isDown != nil {
-		for i := range s.turns {
-			if !isDown(s.turns[i].Slot) {
-				sound = append(sound, &s.turns[i])
-			}
-		}
-	}
-	if len(sound) == len(s.turns) {
-		return nil
-	}
-	return sound
+	isDown := cluster.Outage(downFor)
+	return isDown != nil && slices.ContainsFunc(s.slots, isDown) && slices.ContainsFunc(s.slots, func(slot int) bool { return !isDown(slot) })
 }
 
 // Waiting implements client.Sender.
@@ -153,38 +153,43 @@ func (s *span) ended() {
 	f, err := s.command, s.call.Err
 	switch refusal := nodeError(err); {
 	case err == nil:
-		s.caller.gateway.reply(f, wire.Encode(f.RESP3, func(out *wire.Output) { writeSpanned(out, s.call.Reply) }))
-		s.endTurns(time.Now(), nil)
+		s.caller.detours.remove(s)
+		s.caller.reply(f, wire.Encode(f.RESP3, func(out *wire.Output) { writeSpanned(out, s.call.Reply) }))
 	case errors.Is(err, client.ErrUnknown) && refusal != nil && refusal.Code == wire.Lost:
 		s.fail(refusal) // Sending it again would tell no more.
 	case !errors.Is(err, client.ErrNotApplied):
 		s.fail(errUnknown) // Its marks make that final, since no read of its keys succeeds before it is decided.
+	case s.verdict == admission.Restart:
+		s.recall()
+		s.start()
+	case s.verdict == admission.GiveUp:
+		s.fail(errPassed)
 	case refusal != nil && refusal.Code == wire.TooBig:
 		size, _ := strconv.Atoi(refusal.Text)
 		s.room = size + size/8
-		f.Ticket.Land()
-		s.caller.gateway.recall(f)
+		s.recall()
 		s.caller.detours.reserve(f, valueCopies*s.room, s.roomMade)
 	default:
 		s.fail(cmp.Or(lastingError(err), s.hindrance(time.Now()), neverSent(f.Ticket, err)))
 	}
 }
 
-func (s *span) fail(err *wire.Error) {
-	s.caller.gateway.fail(s.command, s.answered, err)
-	s.endTurns(s.answered, s.spared(patience))
+// recall is for a call that has had no effect, and is to be made again.
+func (s *span) recall() {
+	s.command.Ticket.Land()
+	s.caller.gateway.recall(s.command)
 }
 
-// endTurns is given what spared returns. The outage is not held against the commands behind those.
-func (s *span) endTurns(answered time.Time, spared []*turn) {
-	s.caller.detours.remove(s)
-	for i := range s.turns {
-		if t := &s.turns[i]; slices.Contains(spared, t) {
-			s.caller.endTurn(t, time.Now())
-		} else {
-			s.caller.endTurn(t, answered)
-		}
+// fail does not hold an outage of some of its slots against the commands behind it.
+func (s *span) fail(err *wire.Error) {
+	c, f, answered := s.caller, s.command, s.answered
+	if s.isPartlyDown(patience) {
+		answered = time.Now()
 	}
+	c.detours.remove(s)
+	c.gateway.leave(f.Ticket, s.answered)
+	c.vacate(f.Place, answered)
+	f.Fail(err)
 }
 
 func (s *span) roomMade(waited bool, err *wire.Error) {

@@ -102,6 +102,39 @@ func TestRequestsAcrossSlotsKeepTheirOrderWhateverTheirVerbs(t *testing.T) {
 	})
 }
 
+func TestBasketsThatShareAPoolOrACheckOverlap(t *testing.T) {
+	for name, shared := range map[string]string{"pool": "TAKE {show}pool {show}# 1", "check": "IFEQ {show}state open"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := listenAnywhere(t)
+			var up atomic.Bool
+			g := gatewayTo(t, choosy{newTestNode(l), kv.Electing, func(r *kv.Request) bool { return r.Slot == slot.Of("slow") && !up.Load() }}, l)
+			c, reader := call(t, g), call(t, g)
+			c.send("POOL.SET {show}pool 2", "SET {show}state open")
+			c.expect("OK", "OK")
+			c.send("CAS.DO first SET slow ann "+strings.ReplaceAll(shared, "#", "1"), "CAS.DO second SET quick bob "+strings.ReplaceAll(shared, "#", "2"))
+			await(t, "the second has applied", func() bool {
+				reader.send("GET quick")
+				return reader.reply() == "bob"
+			})
+			up.Store(true)
+			c.expect("[1 ...", "[1 ...")
+		})
+	}
+}
+
+func TestTheEarliestBasketsGetAPoolsLastUnits(t *testing.T) {
+	_, _, c := setUp(t)
+	const units, baskets = 40, 100
+	c.script(fmt.Sprintf("POOL.SET {show}pool %d => OK", units))
+	var pipeline []string
+	for i := range baskets {
+		pipeline = append(pipeline, fmt.Sprintf("CAS.DO request%d SET seat%[1]d held TAKE {show}pool {show}%[1]d 1", i))
+	}
+	c.send(pipeline...)
+	c.expect(append(slices.Repeat([]string{"[1 ..."}, units), slices.Repeat([]string{"[0 2]"}, baskets-units)...)...)
+}
+
 func TestARequestThatNeedsADeadSlotFailsNoLaterOneInSoundSlots(t *testing.T) {
 	for name, first := range map[string][]string{"it has started": nil, "it waits for its turn": {"GET b"}} {
 		t.Run(name, func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -40,13 +41,13 @@ type Gateway interface {
 // connection's goroutine calls it. Times are those of arrival, from which the Upstream reckons its deadlines.
 type Upstream interface {
 	// Forward starts the bundled reads, and then some requests. It keeps no reference to the slice.
-	// Requests that share a slot take effect in the order in which it, Bundle and Span were given them.
+	// Requests that share a key take effect in the order in which it, Bundle and Span were given them.
 	Forward(requests []*Forwarded)
 	// Bundle reports whether a read can go by the short path, and if so keeps it for the next Forward. No request
 	// of its slot may be waiting for that call.
 	Bundle(read *Pipelined) bool
-	// Span starts a request whose keys are in several slots, and has no Encoded. It keeps the arguments.
-	Span(f *Forwarded, call command.Call)
+	// Span starts a request whose keys are in several slots, and has no Encoded. It keeps the request.
+	Span(f *Forwarded, request *basket.Request, several basket.Several)
 	// Expect says whether the input in hand has only reads, as far as it has been parsed. It returns how long those must wait.
 	Expect(onlyReads bool) time.Duration
 	// TimeOfDay returns the fleet's.
@@ -90,9 +91,10 @@ type Forwarded struct {
 	// Received is when the command was read from its socket, or would have been without pacing. Arrived is later if it then had to wait
 	// for room, or for the answer to a command such as DBSIZE.
 	Received, Arrived time.Time
-	// Uses is all that it may read and write. Ticket is the Upstream's.
+	// Uses is all that it may read and write. Ticket and Place are the Upstream's.
 	Uses   admission.Footprint
 	Ticket *admission.Ticket
+	Place  *admission.Place
 
 	// args counts those in Encoded.
 	args int
@@ -130,7 +132,7 @@ func newForwarded() *Forwarded {
 }
 
 func (f *Forwarded) recycle() {
-	f.Encoded, f.Uses, f.Ticket = nil, nil, nil
+	f.Encoded, f.Uses, f.Ticket, f.Place = nil, nil, nil, nil
 	f.reserved = 0
 	f.Doubt = admission.RetryState{}
 	spareForwarded.Put(f)

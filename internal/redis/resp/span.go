@@ -15,7 +15,7 @@ func (g *forwarder) span() *wire.Error {
 	c := g.conn
 	var call command.Call
 	call.CopyFrom(&c.call, nil)
-	request, _, err := basket.ParseAny(call.Args)
+	request, several, err := basket.ParseAny(call.Args)
 	if err != nil {
 		return command.ErrArity(call.Spec.Name) // Slot has checked all else.
 	}
@@ -25,7 +25,7 @@ func (g *forwarder) span() *wire.Error {
 	f.Uses.AddBasket(request)
 	f.request.cost += f.Uses.Bytes()
 	room := c.keepPlace(&f.request)
-	g.upstream.Span(f, call)
+	g.upstream.Span(f, request, several)
 	c.budget.member.Charge(perReplyPacket * spanCopies)
 	if !room {
 		c.breakBatch()

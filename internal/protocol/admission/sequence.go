@@ -1,0 +1,208 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/invariant"
+	"github.com/brightgate/tutti/internal/base/mono"
+)
+
+// Sequence orders one connection's requests across slots by key, among themselves and with its other commands. Those others need
+// a Place only while it Has their slot. They are never ordered against each other here, since an Order does that.
+//
+// A command starts when the earlier ones that conflict with it have left. Two baskets do not conflict by making the same
+// check, or by taking from one pool. They overlap, and overlap.go says how each still gets the result of the order sent.
+//
+// A command waits only for earlier ones, and never while it has marks. Calls must not overlap. Those that return Wakes
+// have ended the waits of those places, and the caller must run them.
+type Sequence struct {
+	// lanes has the stakes of each slot, in the order of their places. None is empty.
+	lanes  map[uint16]*lane
+	joined uint64
+}
+
+type lane struct {
+	slot   uint16
+	stakes []stake
+}
+
+// Place is a command's stay in a Sequence. It must not move meanwhile.
+type Place struct {
+	// Wake is called when a wait may be over, so that the command asks again. The time is when the cluster last answered a
+	// command that it has waited for, or zero.
+	Wake func(answered mono.Time)
+
+	number uint64
+	// lanes is nil once it has left.
+	lanes []*lane
+	spans bool
+	phase phase
+	// yields is set once later baskets need not let it mark first.
+	yields bool
+	// relied is set if later baskets rely on how it has been settled, so that it must not end otherwise.
+	relied bool
+	// sleepers are waiting for it to change.
+	sleepers []*Place
+}
+
+type phase uint8
+
+const (
+	unstarted phase = iota
+	running
+	committing
+	refusing
+)
+
+// Wakes is the commands that must ask again.
+type Wakes []*Place
+
+// Run wakes them in order. It must not be called under a lock that they need.
+func (w Wakes) Run(answered mono.Time) {
+	for _, p := range w {
+		p.Wake(answered)
+	}
+}
+
+// Has reports whether a new command of one slot must Join.
+func (s *Sequence) Has(slot int) bool { return s.lanes[uint16(slot)] != nil }
+
+// Join takes in a command of one slot.
+func (s *Sequence) Join(p *Place, uses Footprint) {
+	s.begin(p, false)
+	for _, u := range uses {
+		s.add(p, u.slot, stakeOfUse(u))
+	}
+}
+
+// JoinSlot takes in a place that stands for all those commands of a slot which came when the Sequence did not have that.
+func (s *Sequence) JoinSlot(p *Place, slot int) {
+	s.Join(p, Footprint{{slot: uint16(slot), access: ReadsSlot}})
+}
+
+func (s *Sequence) begin(p *Place, spans bool) {
+	if s.lanes == nil {
+		s.lanes = map[uint16]*lane{}
+	}
+	s.joined++
+	*p = Place{Wake: p.Wake, number: s.joined, spans: spans}
+}
+
+// mostStakes bounds the work of comparing two commands. One with more in a slot conflicts with all others there.
+const mostStakes = 32
+
+func (s *Sequence) add(p *Place, slot uint16, st stake) {
+	l := s.lanes[slot]
+	if l == nil {
+		l = &lane{slot: slot}
+		s.lanes[slot] = l
+	}
+	n := len(l.stakes)
+	if n == 0 || l.stakes[n-1].place != p {
+		p.lanes = append(p.lanes, l)
+	}
+	if n >= mostStakes && l.stakes[n-mostStakes].place == p {
+		l.stakes[n-1] = stake{place: p, role: needsSlot}
+		return
+	}
+	if st.place = p; st.role == takes {
+		st.left = l.leftOf(st.key)
+	}
+	l.stakes = append(l.stakes, st)
+}
+
+// find returns the bounds of a place's stakes.
+func (l *lane) find(p *Place) (from, to int) {
+	from, found := slices.BinarySearchFunc(l.stakes, p.number, func(st stake, n uint64) int { return cmp.Compare(st.place.number, n) })
+	invariant.Check(found, "a place has a stake in each of its lanes")
+	for to = from; to < len(l.stakes) && l.stakes[to].place == p; {
+		to++
+	}
+	return from, to
+}
+
+// stakes yields each of a place's, with its neighbours.
+func (p *Place) stakes(yield func(*stake, neighbours) bool) {
+	for _, l := range p.lanes {
+		from, to := l.find(p)
+		for i := from; i < to; i++ {
+			if !yield(&l.stakes[i], neighbours{l.stakes[:from], l.stakes[from:to], l.stakes[to:]}) {
+				return
+			}
+		}
+	}
+}
+
+// neighbours is the stakes of a lane, as one of its places sees them.
+type neighbours struct{ earlier, own, later []stake }
+
+// nearest returns the place of the last earlier stake that matches, or nil. Waiting for that one wakes few commands at a time.
+func (n neighbours) nearest(matches func(*stake) bool) *Place {
+	for i := len(n.earlier) - 1; i >= 0; i-- {
+		if matches(&n.earlier[i]) {
+			return n.earlier[i].place
+		}
+	}
+	return nil
+}
+
+// obstacle returns an earlier place that keeps a command from starting, or nil.
+func (p *Place) obstacle() *Place {
+	for st, others := range p.stakes {
+		if ahead := others.nearest(st.conflictsWith); ahead != nil {
+			return ahead
+		}
+		if ahead := st.awaitedAtPools(others); ahead != nil {
+			return ahead
+		}
+	}
+	return nil
+}
+
+// MayStart reports whether a command may be sent, or be sent again.
+func (p *Place) MayStart() bool { return p.obstacle() == nil }
+
+// Start is MayStart for a command that is to be woken if not.
+func (p *Place) Start() bool {
+	if p.sleepsOn(p.obstacle()) {
+		return false
+	}
+	p.phase = running
+	for st := range p.stakes {
+		st.expected, st.least = unknown, unknownLeft
+	}
+	return true
+}
+
+func (p *Place) sleepsOn(ahead *Place) bool {
+	if ahead != nil {
+		ahead.sleepers = append(ahead.sleepers, p)
+	}
+	return ahead != nil
+}
+
+// IsAwaited reports whether a later command is waiting for this one.
+func (p *Place) IsAwaited() bool { return len(p.sleepers) > 0 }
+
+func (p *Place) changed() (wakes Wakes) {
+	wakes, p.sleepers = p.sleepers, nil
+	return wakes
+}
+
+// Leave ends the stay of a command, which has applied or never will, and is not waiting to be woken.
+func (s *Sequence) Leave(p *Place) Wakes {
+	for st, others := range p.stakes {
+		st.tellOfRelease(others)
+	}
+	for _, l := range p.lanes {
+		from, to := l.find(p)
+		if l.stakes = slices.Delete(l.stakes, from, to); len(l.stakes) == 0 {
+			delete(s.lanes, l.slot)
+		}
+	}
+	if p.lanes = nil; len(s.lanes) == 0 {
+		s.lanes = nil
+	}
+	return p.changed()
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/protocol/basket"
+)
+
+// This file gives a caller's admission.Sequence its lock and its clock.
+
+// start reports whether a command may be sent. If not, its place is woken later.
+func (c *caller) start(p *admission.Place) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return p.Start()
+}
+
+// mayStart only asks. The place may be nil.
+func (c *caller) mayStart(p *admission.Place) bool {
+	if p == nil {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return p.MayStart()
+}
+
+// vacate ends a place, unless that is nil. The time is as for a holder's takeTurn.
+func (c *caller) vacate(p *admission.Place, answered time.Time) {
+	if p == nil {
+		return
+	}
+	c.mu.Lock()
+	wakes := c.sequence.Leave(p)
+	c.mu.Unlock()
+	wakes.Run(c.gateway.pauses.instant(answered))
+}
+
+// rearguard follows the lines and bundles of a slot that have no places, and holds one for them all. So a caller that sends
+// nothing across slots pays nothing for the sequence.
+type rearguard struct {
+	caller *caller
+	turn   turn
+	place  admission.Place
+}
+
+// guardRear comes before a span joins the sequence. It is called with mu held.
+func (c *caller) guardRear(slot int) {
+	if c.sequence.Has(slot) || c.order.Last(slot) == nil {
+		return
+	}
+	r := &rearguard{caller: c}
+	r.turn = turn{Slot: slot, Holder: r}
+	c.order.Join(&r.turn)
+	c.sequence.JoinSlot(&r.place, slot)
+}
+
+// takeTurn implements holder.
+func (r *rearguard) takeTurn(answered time.Time) {
+	c := r.caller
+	c.mu.Lock()
+	next, wakes := c.order.Leave(&r.turn), c.sequence.Leave(&r.place)
+	c.mu.Unlock()
+	if wakes.Run(c.gateway.pauses.instant(answered)); next != nil {
+		next.Holder.takeTurn(answered)
+	}
+}
+
+// plea is a span's, about some steps that it wants to send.
+type plea struct {
+	outlook basket.Outlook
+	answer  func(yes bool)
+}
+
+// Admit implements client.Usher.
+func (s *span) Admit(o basket.Outlook, answer func(yes bool)) (waits bool) {
+	s.asking = plea{o, answer}
+	return s.ask(false)
+}
+
+func (s *span) ask(isRepeat bool) (waits bool) {
+	c, q := s.caller, s.asking
+	verdict, wakes := admission.Restart, admission.Wakes(nil)
+	// After a long wait, its ticket has lapsed, and it may have been given more time.
+	if !isRepeat || time.Since(s.started) < patience {
+		c.mu.Lock()
+		verdict, wakes = s.place.Ask(q.outlook, isRepeat)
+		c.mu.Unlock()
+	}
+	if verdict == admission.Wait {
+		return true
+	}
+	s.asking, s.verdict = plea{}, verdict
+	switch q.answer(verdict == admission.Send); {
+	case verdict != admission.Send:
+		wakes.Run(0)
+	case q.outlook.Intent == basket.Marking:
+		s.HeldUp()
+	case len(wakes) > 0:
+		wakes.Run(c.gateway.pauses.instant(time.Now()))
+	}
+	return false
+}
+
+// HeldUp implements client.Usher.
+func (s *span) HeldUp() {
+	s.caller.mu.Lock()
+	wakes := s.place.Yield()
+	s.caller.mu.Unlock()
+	wakes.Run(0)
+}

@@ -28,7 +28,7 @@ type options struct {
 	nodes, port                int
 	length, settle             time.Duration
 	serverCores, loadCores     cores.Set
-	watch, asJSON              bool
+	watch, turnAway, asJSON    bool
 }
 
 // grace is how long the last requests have to be answered. A client whose hold p99 passes hopeless gets no higher rate.
@@ -50,6 +50,7 @@ func main() {
 	flag.Var(&o.serverCores, "server-cpus", "cores for the nodes and the gateway, such as 0-15")
 	flag.Var(&o.loadCores, "load-cpus", "cores for the shop")
 	flag.BoolVar(&o.watch, "watch", true, "have a seat map follow the sale")
+	flag.BoolVar(&o.turnAway, "turn-away", false, "have a fan leave if her hold is not applied, as in an overload, and try every rate")
 	flag.BoolVar(&o.asJSON, "json", false, "print each result as a line of JSON")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -90,7 +91,7 @@ func (o *options) try(ctx context.Context, name string) error {
 		} else {
 			fmt.Println(r)
 		}
-		if r.Unanswered > 0 || r.HoldP99 > float64(hopeless.Milliseconds()) {
+		if !o.turnAway && (r.Unanswered > 0 || r.HoldP99 > float64(hopeless.Milliseconds())) {
 			break
 		}
 	}
@@ -106,7 +107,7 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int) (
 		return r, err
 	}
 	defer office.Close()
-	s := &sale{plan: newPlan(rand.New(rand.NewPCG(rand.Uint64(), 0)), rate, o.length)}
+	s := &sale{plan: newPlan(rand.New(rand.NewPCG(rand.Uint64(), 0)), rate, o.length), turnsAway: o.turnAway}
 	for show, capacity := range s.capacities {
 		if err := office.Do(ctx, office.B().Arbitrary("POOL.SET", s.pool(show), strconv.Itoa(capacity)).Build()).Error(); err != nil {
 			return r, err

@@ -12,10 +12,15 @@ type report struct {
 	Client  string `json:"client"`
 	Offered int    `json:"offered_per_s"`
 	// Won counts the holds that were answered while orders were still arriving.
-	Won     int     `json:"won_per_s"`
-	HoldP50 float64 `json:"hold_p50"`
-	HoldP99 float64 `json:"hold_p99"`
-	HoldMax float64 `json:"hold_max"`
+	Won int `json:"won_per_s"`
+	// Sold counts those of them that have been paid for, and TurnedAway the holds whose fans have left.
+	Sold          int     `json:"sold_per_s"`
+	TurnedAway    int     `json:"turned_away_per_s,omitempty"`
+	TurnedAwayP50 float64 `json:"turned_away_p50,omitempty"`
+	TurnedAwayP99 float64 `json:"turned_away_p99,omitempty"`
+	HoldP50       float64 `json:"hold_p50"`
+	HoldP99       float64 `json:"hold_p99"`
+	HoldMax       float64 `json:"hold_max"`
 	// These two are of all holds of the show that sells out, won or refused, before and after its first "too few".
 	BeforeSellOutP99 float64 `json:"before_sell_out_p99"`
 	AfterSellOutP99  float64 `json:"after_sell_out_p99"`
@@ -38,15 +43,20 @@ func quantile(times []time.Duration, q float64) float64 {
 }
 
 func (s *sale) report(length, cpu time.Duration) report {
-	var wins, refusals, followUps, before, after, lags []time.Duration
-	r, soldOut, wonInTime := report{Errors: s.errors}, false, 0
+	var wins, refusals, followUps, before, after, lags, departures []time.Duration
+	r, soldOut, wonInTime, sold := report{Errors: s.errors}, false, 0, 0
 	for i := range s.orders {
 		o := &s.orders[i]
 		switch hold := &o.hold; {
 		case hold.won():
 			if wins = append(wins, hold.waited()); hold.answered <= length {
-				wonInTime++
+				if wonInTime++; o.fate == pays && o.followUp.won() {
+					sold++
+				}
 			}
+		case hold.turnedAway:
+			departures = append(departures, hold.waited())
+			continue
 		case hold.refused():
 			refusals, soldOut = append(refusals, hold.waited()), soldOut || hold.reply[1] == poolClause
 		default:
@@ -64,7 +74,9 @@ func (s *sale) report(length, cpu time.Duration) report {
 			followUps = append(followUps, o.followUp.waited())
 		}
 	}
-	r.Won = int(float64(wonInTime) / length.Seconds())
+	rate := func(n int) int { return int(float64(n) / length.Seconds()) }
+	r.Won, r.Sold, r.TurnedAway = rate(wonInTime), rate(sold), rate(len(departures))
+	r.TurnedAwayP50, r.TurnedAwayP99 = quantile(departures, 0.5), quantile(departures, 0.99)
 	r.HoldP50, r.HoldP99, r.HoldMax = quantile(wins, 0.5), quantile(wins, 0.99), quantile(wins, 1)
 	r.BeforeSellOutP99, r.AfterSellOutP99 = quantile(before, 0.99), quantile(after, 0.99)
 	r.RefusalP99, r.FollowUpP99, r.GeneratorLagP99 = quantile(refusals, 0.99), quantile(followUps, 0.99), quantile(lags, 0.99)
@@ -73,8 +85,11 @@ func (s *sale) report(length, cpu time.Duration) report {
 }
 
 func (r report) String() string {
-	line := fmt.Sprintf("%s at %d/s: won %d/s, p50 %.1f p99 %.1f max %.0f ms; sell-out p99 %.1f -> %.1f; pay %.1f; map %.0f; lag %.1f; %d µs",
-		r.Client, r.Offered, r.Won, r.HoldP50, r.HoldP99, r.HoldMax, r.BeforeSellOutP99, r.AfterSellOutP99, r.FollowUpP99, r.MapAgeP99, r.GeneratorLagP99, r.MicrosPerRequest)
+	line := fmt.Sprintf("%s at %d/s: won %d/s, sold %d/s, p50 %.1f p99 %.1f max %.0f ms; sell-out p99 %.1f -> %.1f; pay %.1f; map %.0f; lag %.1f; %d µs",
+		r.Client, r.Offered, r.Won, r.Sold, r.HoldP50, r.HoldP99, r.HoldMax, r.BeforeSellOutP99, r.AfterSellOutP99, r.FollowUpP99, r.MapAgeP99, r.GeneratorLagP99, r.MicrosPerRequest)
+	if r.TurnedAwayP99 > 0 {
+		line += fmt.Sprintf("; %d/s turned away, p50 %.1f p99 %.0f", r.TurnedAway, r.TurnedAwayP50, r.TurnedAwayP99)
+	}
 	failed := 0
 	for _, n := range r.Errors {
 		failed += n

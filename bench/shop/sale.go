@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/brightgate/tutti/client"
 )
 
 // A call is one request, with all its copies.
@@ -13,11 +16,13 @@ type call struct {
 	due, sent, answered time.Duration
 	// reply is empty if no answer has come.
 	reply []int64
+	// turnedAway is set for a hold whose only copy was certainly not applied, and whose fan has left.
+	turnedAway bool
 }
 
 func (c *call) won() bool             { return len(c.reply) > 0 && c.reply[0] == 1 }
 func (c *call) refused() bool         { return len(c.reply) == 2 && c.reply[0] == 0 }
-func (c *call) inDoubt() bool         { return c.sent != 0 && len(c.reply) == 0 }
+func (c *call) inDoubt() bool         { return c.sent != 0 && len(c.reply) == 0 && !c.turnedAway }
 func (c *call) waited() time.Duration { return c.answered - c.due }
 
 // A sale plays a plan.
@@ -25,6 +30,8 @@ type sale struct {
 	*plan
 	send  sender
 	began time.Time
+	// turnsAway is the option of that name.
+	turnsAway bool
 
 	mu sync.Mutex
 	// errors counts the copies that failed, by the first words of their errors.
@@ -43,17 +50,17 @@ func (s *sale) run(ctx context.Context) {
 			break
 		}
 		fans.Go(func() {
-			if s.ask(ctx, &o.hold, s.holdCommand(o)); o.hold.won() && o.fate != walksAway && sleep(ctx, o.think) {
+			if s.ask(ctx, &o.hold, s.holdCommand(o), s.turnsAway); o.hold.won() && o.fate != walksAway && sleep(ctx, o.think) {
 				o.followUp.due = o.hold.answered + o.think
-				s.ask(ctx, &o.followUp, s.followUpCommand(o))
+				s.ask(ctx, &o.followUp, s.followUpCommand(o), false)
 			}
 		})
 	}
 	fans.Wait()
 }
 
-// ask sends a request until it is answered, as docs/baskets.md advises.
-func (s *sale) ask(ctx context.Context, c *call, words []string) {
+// ask sends a request until it is answered, as docs/baskets.md advises. If mayLeave is set, a final refusal of its first copy ends it.
+func (s *sale) ask(ctx context.Context, c *call, words []string, mayLeave bool) {
 	c.sent = s.now()
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		reply, err := s.send(ctx, words...)
@@ -68,7 +75,10 @@ func (s *sale) ask(ctx context.Context, c *call, words []string) {
 		s.mu.Lock()
 		s.errors[strings.Join(kind[:min(len(kind), 8)], " ")]++
 		s.mu.Unlock()
-		if !sleep(ctx, pause) {
+		if mayLeave = mayLeave && (kind[0] == "NOTAPPLIED" || errors.Is(err, client.ErrNotApplied)); mayLeave {
+			c.turnedAway, c.answered = true, s.now()
+		}
+		if mayLeave || !sleep(ctx, pause) {
 			return
 		}
 	}

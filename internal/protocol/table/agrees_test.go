@@ -46,3 +46,28 @@ func TestNoFlippedBitOfAWriteMakesAFollowerDiffer(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteLeavesNoDamagedRecordOfItsKeysBehind(t *testing.T) {
+	old := Entry{Key: []byte("seat"), Value: []byte("held"), Version: 1}
+	leader := new(Table)
+	leader.Apply(old)
+	var w Write
+	w.Make(leader, []Entry{{Key: old.Key, Value: []byte("sold"), Version: 2}})
+	for at := range len(old.Key) + len(old.Value) {
+		follower := new(Table)
+		follower.Apply(old)
+		records := follower.directory.only[0].records
+		records[record(records).head().keyAt()+at] ^= 1
+		if !follower.Agrees(&w) {
+			continue
+		}
+		follower.ApplyWrite(&w)
+		var sum Digest
+		for e := range follower.All() {
+			sum += follower.hasher.Digest(e)
+		}
+		if sum != leader.Digest() || follower.Digest() != sum {
+			t.Errorf("with byte %d of the old record damaged, the write is taken and the tables differ", at)
+		}
+	}
+}

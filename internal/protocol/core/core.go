@@ -97,22 +97,24 @@ const (
 // hosted is one of this node's peers. Its lock is held for every call that changes the peer,
 // which is what lets reads bypass the rest of the node.
 type hosted struct {
+	// Each write uses all from here on, up to the peer's keys. Its acknowledgements use all from mu on.
+	// Nothing else may come first, since a check for nil reads that.
+	needs  needs        // as counted in the ledger
+	owners *room.Owners // as counted in the node's
+	mu     sync.Mutex
+	id     quorum.EnsembleID
+	// seat is its index in its lane's dues.
+	seat uint32
+	// opened is the latest of its generations that the metadata has shown open to clients.
+	opened    uint32
+	markDirty bool
+	ensemble.Peer
+
 	reporting
 	// proofChanges counts the times that it has become proven or unproven.
 	proofChanges uint32
 	// listedStuck is set while it is in monitor.stuck.
 	listedStuck bool
-
-	// Each write uses all from here on, up to the peer's keys. Its acknowledgements use all from mu on.
-	needs  needs        // as counted in the ledger
-	owners *room.Owners // as counted in the node's
-	mu     sync.Mutex
-	due    mono.Time // mono.Never unless in Lane.active
-	id     quorum.EnsembleID
-	// opened is the latest of its generations that the metadata has shown open to clients.
-	opened    uint32
-	markDirty bool
-	ensemble.Peer
 }
 
 // Core is the state of one node.
@@ -267,7 +269,8 @@ func (c *Core) peer(id quorum.EnsembleID) *hosted {
 }
 
 func (c *Core) host(id quorum.EnsembleID, d ensemble.Durable, proven bool) *hosted {
-	h := &hosted{id: id, due: mono.Never}
+	h := &hosted{id: id}
+	c.LaneOf(id).seat(h)
 	h.Start(&c.LaneOf(id).env, id, d, proven)
 	h.mu.Lock()
 	c.peers[id+1].Store(h)

@@ -86,7 +86,8 @@ func (m *monitor) endRound() {
 		syncing = now.Sub(disk.cutAt)
 	}
 	var requests uint64
-	for _, h := range c.hosted {
+	for i, h := range c.hosted {
+		c.hosted[min(i+lookahead, len(c.hosted)-1)].prefetch(ensemble.ForRead)
 		h.mu.Lock()
 		requests += h.Requests()
 		h.mu.Unlock()

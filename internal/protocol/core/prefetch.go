@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -92,6 +93,20 @@ func prefetchForAcks(peers []*hosted) {
 		for _, h := range peers {
 			h.Peer.Prefetch(step, ensemble.ForAck)
 		}
+	}
+}
+
+// prefetchForTicks prepares for the first few of some peers that are due.
+func (s *schedule) prefetchForTicks(seats []uint32, now mono.Time) {
+	peers := make([]*hosted, 0, lookahead)
+	for i := 0; i < len(seats) && len(peers) < lookahead; i++ {
+		if h := s.peers[seats[i]]; s.dues[seats[i]] <= now && h != nil {
+			peers = append(peers, h)
+			prefetch.Value(h)
+		}
+	}
+	for _, h := range peers {
+		h.Peer.Prefetch(table.FromPeer, ensemble.ForTick)
 	}
 }
 

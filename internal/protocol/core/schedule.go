@@ -21,8 +21,11 @@ const (
 
 // schedule says when a lane's peers tick.
 type schedule struct {
-	// active is the peers that want a tick. An idle ensemble costs nothing.
-	active []*hosted
+	// peers has all the lane's, and dues says when each wants a tick. They lie apart, so that a round fetches from memory only the peers that it ticks.
+	peers []*hosted
+	dues  []mono.Time
+	// active is the seats whose dues are not mono.Never. An idle ensemble costs nothing.
+	active []uint32
 	due    mono.Time
 	// interrupted is set if the lane has left the rest of a round to the Core.
 	interrupted bool
@@ -31,12 +34,18 @@ type schedule struct {
 // Due returns when the lane's Tick must next be called. Any call of it or of the Core may bring that forward.
 func (l *Lane) Due() mono.Time { return min(l.due, l.tally.heldUntil) }
 
+// seat adds a new peer.
+func (s *schedule) seat(h *hosted) {
+	h.seat = uint32(len(s.peers))
+	s.peers, s.dues = append(s.peers, h), append(s.dues, mono.Never)
+}
+
 // wake makes sure that a peer ticks in the first round at or after the given time.
 func (s *schedule) wake(h *hosted, at mono.Time) {
-	if h.due == mono.Never {
-		s.active = append(s.active, h)
+	if s.dues[h.seat] == mono.Never {
+		s.active = append(s.active, h.seat)
 	}
-	h.due = min(h.due, at)
+	s.dues[h.seat] = min(s.dues[h.seat], at)
 }
 
 // tickSoon calls for a round at once, with the peer in it.
@@ -64,18 +73,21 @@ func (l *Lane) tickPeers() {
 	l.interrupted = false
 	stillActive := l.active[:0]
 	ticked := 0
-	for i, h := range l.active {
-		if h.due <= now {
+	for i, seat := range l.active {
+		if l.dues[seat] <= now {
+			if ticked%lookahead == 0 {
+				l.prefetchForTicks(l.active[i:], now)
+			}
 			ticked++
-			if late := ticked%ticksPerReading == 0 && l.env.Clock().Sub(now) >= longestRound; late || !l.tickPeer(h) {
+			if late := ticked%ticksPerReading == 0 && l.env.Clock().Sub(now) >= longestRound; late || !l.tickPeer(l.peers[seat]) {
 				// The rest go first next time, which is as soon as the node's other work has had its turn.
 				l.active, l.due = slices.Concat(l.active[i:], stillActive), l.env.Clock().Add(roundPause)
 				return
 			}
 		}
-		if h.due != mono.Never {
-			stillActive = append(stillActive, h)
-			due = min(due, h.due)
+		if l.dues[seat] != mono.Never {
+			stillActive = append(stillActive, seat)
+			due = min(due, l.dues[seat])
 		}
 	}
 	l.active, l.due = stillActive, max(due, now.Add(tickGap))
@@ -86,7 +98,7 @@ func (l *Lane) tickPeer(h *hosted) (ticked bool) {
 	h.mu.Lock()
 	if l.interrupted = l.alone() && ensemble.NeedsCommonsForTick(&h.Peer); !l.interrupted {
 		// If this round is broken off, its rest must not come to the peer again.
-		h.due = max(h.Tick(), l.env.Now.Add(tickGap))
+		l.dues[h.seat] = max(h.Tick(), l.env.Now.Add(tickGap))
 		l.step.account(h)
 	}
 	h.mu.Unlock()

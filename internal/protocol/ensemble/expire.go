@@ -46,7 +46,8 @@ type expiring struct {
 	nextExpiry table.Times
 	debt       int
 	// deletes lets scripts notice the keys that have been swept since they began.
-	deletes kv.Deletes
+	deletes    kv.Deletes
+	standstill kv.Standstill
 	*sweeping
 }
 
@@ -60,7 +61,6 @@ type sweeping struct {
 	passingAdvanceAt mono.Time
 	// lastSweeps holds the seqs of the latest sweeps, oldest first.
 	lastSweeps [sweepsInFlight]table.Seq
-	standstill kv.Standstill
 }
 
 // newExpiring takes over a state. Its horizon counts as committed, as its keys do: nothing is

@@ -9,10 +9,11 @@ import (
 type Use uint8
 
 const (
-	// ForRead is a call of Read, ForWrite one of Submit or ReceiveWrite, and ForAck one of ReceiveAck.
+	// ForRead is a call of Read, ForWrite one of Submit or ReceiveWrite, ForAck one of ReceiveAck, and ForTick one of Tick.
 	ForRead Use = iota
 	ForWrite
 	ForAck
+	ForTick
 )
 
 // PrefetchSelf starts loading the part of the peer that a call will use. It reads nothing, and so may overlap with any call.
@@ -37,6 +38,8 @@ func (p *Peer) Prefetch(step table.Step, use Use) {
 	case l == nil:
 	case step == table.FromPeer && use == ForRead:
 		prefetch.Range(&l.peer, &l.expiry.committedHorizon)
+	case step == table.FromPeer && use == ForTick:
+		prefetch.Value(l)
 	case step == table.FromPeer:
 		prefetch.ToWrite(&l.peer, &l.nearFollowers)
 	case step == table.Onward && use == ForWrite:

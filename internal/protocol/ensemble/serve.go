@@ -64,7 +64,7 @@ func (w waiter) deadline() mono.Time {
 // caller excluded other calls, so that reading the keys and checking the lease are one instant.
 func (p *Peer) Read(at Instant, tx *kv.Txn, op kv.Op) bool {
 	now := at.Now
-	if len(p.parked) > 0 || !p.serving(now) || !tx.MayPass && p.lead.marks.holdsBack(&tx.Pass) {
+	if !p.serving(now) || !tx.MayPass && (len(p.parked) > 0 || p.lead.marks.holdsBack(&tx.Pass)) {
 		return false
 	}
 	basis := p.lead.basis(at)
@@ -135,7 +135,7 @@ func (l *leadership) basis(at Instant) kv.Basis {
 	if p.View.Generation != 0 {
 		led = at.Now.Sub(l.viewSince)
 	}
-	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Deletes: &l.expiry.deletes, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
+	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Uncommitted: &l.undo, Deletes: &l.expiry.deletes, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
 		Committed: l.committed, Next: p.Mark.Seq + 1, Now: p.times(at), Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon,
 		Generation: p.View.Generation, Led: led, Queue: l.marks.queueOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize,
 		Standstill: &l.expiry.standstill, Tickets: &l.tickets, Audience: l.audience(), LastLoss: p.env.LastLoss.Load()}

@@ -57,3 +57,32 @@ func TestAStampWaitsForTheDeleteThatItNames(t *testing.T) {
 		t.Errorf("the stamp depends on %d", tx.Depends())
 	}
 }
+
+func TestAnAbsentKeyWaitsOnlyForItsOwnDelete(t *testing.T) {
+	for _, deleted := range []int{maxUndoKeys, 20 * maxUndoKeys} {
+		var keys table.Table
+		var u undo
+		erasures := new(table.Erasures)
+		for i := range deleted {
+			keys.Apply(table.Entry{Key: fmt.Append(nil, i), Version: 1})
+		}
+		for i := range deleted {
+			change, seq := table.Entry{Key: fmt.Append(nil, i)}, table.Seq(2+i)
+			u.record(&keys, seq, []table.Entry{change}, 0)
+			keys.Apply(change)
+			*erasures.Of(change.Key) = seq
+		}
+		for _, committed := range []table.Seq{1, table.Seq(deleted / 2)} {
+			u.forget(committed)
+			for i := range 2 * deleted {
+				var tx kv.Txn
+				tx.Begin(kv.Basis{Keys: &keys, Erasures: erasures, Uncommitted: &u, Committed: committed})
+				tx.Get(fmt.Append(nil, i))
+				seq := table.Seq(2 + i)
+				if changing := i < deleted && seq > committed; changing && tx.Depends() < seq || !changing && tx.Depends() > committed {
+					t.Fatalf("with %d deletes and %d committed, key %d waits for %d", deleted, committed, i, tx.Depends())
+				}
+			}
+		}
+	}
+}

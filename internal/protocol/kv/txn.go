@@ -15,6 +15,8 @@ type Basis struct {
 	Keys *table.Table
 	// Erasures dates the absence of keys.
 	Erasures *table.Erasures
+	// Uncommitted, unless nil, spares a key the wait for the deletes of others in its class of Erasures.
+	Uncommitted Uncommitted
 	Deletes  *Deletes
 	// LastResize is at or after the last write that Resizes any pool, or zero if that is not known.
 	LastResize table.Seq
@@ -48,6 +50,21 @@ type Basis struct {
 	Tickets *Tickets
 	// Audience is nil unless somebody watches a prefix.
 	Audience Audience
+}
+
+// Uncommitted is a leader's writes that are not committed yet.
+type Uncommitted interface {
+	// MayHaveDeleted is true if any of them has deleted a key that had not ended, and may be for other keys too.
+	MayHaveDeleted(b *Basis, key []byte) bool
+}
+
+// absentSince returns what must be committed before a key that is not stored may be shown absent.
+func (b *Basis) absentSince(key []byte) table.Seq {
+	erased := *b.Erasures.Of(key)
+	if erased > b.Committed && b.Uncommitted != nil && !b.Uncommitted.MayHaveDeleted(b, key) {
+		return b.Committed
+	}
+	return erased
 }
 
 func (b *Basis) get(key []byte, hash uint64) (e table.Entry, stored bool) {
@@ -163,7 +180,7 @@ func (tx *Txn) read(key []byte, e *table.Entry) (present bool) {
 		tx.depends = max(tx.depends, e.Version)
 		present = e.Expiry == 0 || tx.surelyRuns(e.Expiry) || !tx.ended(*e)
 	} else if !tx.basis.Settled && !tx.basis.ErasuresSettled && len(tx.basis.Replaced) == 0 {
-		tx.depends = max(tx.depends, *tx.basis.Erasures.Of(key))
+		tx.depends = max(tx.depends, tx.basis.absentSince(key))
 	}
 	if !present {
 		*e = table.Entry{}

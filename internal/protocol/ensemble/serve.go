@@ -163,10 +163,11 @@ func (q *queue) start(w waiter) bool {
 		return true
 	}
 	tx := &env.txn
-	tx.Pass = w.Pass
+	tx.Pass, tx.Hints = w.Pass, w.Hints
 	tx.Begin(l.basis(env.Instant))
 	tx.Pass.Standing = budgeting{l, &w.Pass}.standing()
 	w.Op.Run(tx)
+	tx.Hints = nil
 	if tx.Refills() && l.marks.putsOff(w) {
 		return true
 	}
@@ -192,6 +193,7 @@ func (q *queue) start(w waiter) bool {
 			l.expiry.promptUntil = env.Now.Add(promptFor)
 		}
 		env.tracing, changes = w.Trace != nil, l.marks.withLeftovers(tx)
+		table.TakeHashes(changes, w.Hints)
 		l.write(changes, w.deadline())
 		if l.marks != nil || tx.MadeRecords() && p.Keys.Records().Marked > 0 {
 			l.noteMarks(changes)

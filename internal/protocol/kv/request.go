@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Op is an atomic operation on the keys of one ensemble.
@@ -56,6 +57,8 @@ type Request struct {
 	Slot int
 	// Pass is that of its client.
 	Pass Pass
+	// Hints is as in Txn.
+	Hints []table.Hint
 	// StartBy, unless zero, is the time on this node's clock after which Op must not write.
 	StartBy mono.Time
 	// Incarnation is the run of a node whose clock StartBy is on. Every run's clock starts afresh,

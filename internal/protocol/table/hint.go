@@ -29,6 +29,24 @@ func HashAmong(hints []Hint, key []byte) uint64 {
 	return 0
 }
 
+// TakeHashes spares hashing the keys of some changes again, where the hints have them.
+func TakeHashes(changes []Entry, hints []Hint) {
+	for i := range changes {
+		changes[i].hash = HashAmong(hints, changes[i].Key)
+	}
+}
+
+// AppendMovedHints appends those hints whose keys are among some slices, for the copies of those.
+func AppendMovedHints(to, hints []Hint, originals, copies [][]byte) []Hint {
+	for i := 0; i < len(originals) && len(hints) > 0; i++ {
+		if HashAmong(hints[:1], originals[i]) != 0 {
+			to, hints = append(to, hints[0]), hints[1:]
+			to[len(to)-1].key = copies[i]
+		}
+	}
+	return to
+}
+
 // HintsPerRequest is how many keys of one request are worth a hint.
 const HintsPerRequest = 8
 

@@ -113,6 +113,7 @@ func (c *conn) collected() *wire.Output {
 // endBatch sets the submitted requests going and sends the replies that are ready. It blocks
 // while the client has too much waiting, which is how a client is slowed down.
 func (c *conn) endBatch() {
+	c.replies.holdForPublish()
 	c.executor.submitUnsent()
 	took := time.Since(c.arrived)
 	for kind, n := range c.answered {

@@ -74,6 +74,7 @@ type local struct {
 	arrived mono.Time
 	grouped bool // by TUTTI.GROUP
 	brevity brevity
+	streak  streak
 	warming warming
 	reader
 	submitter

@@ -267,3 +267,28 @@ func TestAnAddressBehindAGatewayHasPlacesOfItsOwnForLongScripts(t *testing.T) {
 	c.run(mux.Request{Flags: mux.Costly, Terms: mux.Terms{Caller: 2, Payer: 3}}, long+" => answered [1 1...")
 	c.expectFrom(first, "unavailable TRYAGAIN too many scripts...", "unavailable TRYAGAIN too many scripts...")
 }
+
+func TestWinnersRunOnceAndLosersAloneAreNotSubmitted(t *testing.T) {
+	f := start(t, Config{})
+	c, trials := f.dial().frames(), 0
+	f.node.with(func() { f.node.afterRead = func() { trials++ } })
+	count := func() (tried, submitted int) {
+		f.node.with(func() { tried, submitted, trials, f.node.flushes = trials, f.node.flushes, 0, 0 })
+		return tried, submitted
+	}
+	const writes = 5 * (longestStreak + 1)
+	for i := range writes {
+		c.run(relayed, fmt.Sprintf("CAS.SET seat%d 0 ann => changed ...", i))
+	}
+	if tried, submitted := count(); tried != 5 || submitted != writes {
+		t.Errorf("of %d winners, %d were tried and %d submitted", writes, tried, submitted)
+	}
+	c.run(relayed, "CAS.SET last 0 ann => changed ...")
+	count()
+	for range writes {
+		c.run(relayed, "CAS.SET seat0 0 bob => answered nil")
+	}
+	if _, submitted := count(); submitted != longestStreak {
+		t.Errorf("of %d losers, %d were submitted", writes, submitted)
+	}
+}

@@ -55,6 +55,7 @@ type replies struct {
 	backlog     int // the cost of all the above, and of what is being sent
 	loan        fair.Loan
 	sending     bool // some goroutine has the job of sending
+	publishing  bool // that is the connection's own, which is about to call publish
 	broken      bool // the socket has failed, and replies are discarded
 	unfinished  int  // counts the submitted requests that have no place yet
 	anyFinished bool // since the last call of pacedByCluster
@@ -206,14 +207,23 @@ func (r *replies) chargeStalled() {
 	r.oweUpTo(maxBacklog)
 }
 
+// holdForPublish lets the replies that finish before publish leave with its own, and need no other goroutine.
+func (r *replies) holdForPublish() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.anyOrder && !r.sending {
+		r.sending, r.publishing = true, true
+	}
+}
+
 // publish takes out, sends whatever is ready, and waits until there is room for more. It
 // reports whether the client can still be written to.
 func (r *replies) publish(out *wire.Output) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.take(out)
-	if !r.sending {
-		r.sending = true
+	if !r.sending || r.publishing {
+		r.sending, r.publishing = true, false
 		r.send()
 	}
 	for !r.hasRoom() {

@@ -127,7 +127,7 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 	if slot == command.NoSlot {
 		return true, c.runKeyless(body, writes)
 	}
-	if writes && c.server.plenty.hintFor(body).ExpectsSuccess() {
+	if writes && (c.server.plenty.hintFor(body).ExpectsSuccess() || l.streak.sparesTrial(body)) {
 		return false, nil
 	}
 	c.setOperation(body, writes)
@@ -155,6 +155,7 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 		}
 	}
 	if !done || behind {
+		l.streak.note(writes && !done)
 		copied, shared := c.out.Since(c.op.start)
 		l.likelyReply = max(copied+shared-int(c.replyLoan), 0)
 		c.out.Rewind(c.op.start)
@@ -217,6 +218,7 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 		// The arguments lie in the input buffer, which is about to be used again.
 		s.arguments = s.call.CopyFrom(call, s.arguments)
 		s.op.body = &s.call
+		s.Hints = table.AppendMovedHints(s.Hints, c.parsed.hints, call.Args, s.call.Args)
 	}
 	if c.terms.shared {
 		s.op.toll = tollFor(j.body, &c.call)

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -142,7 +143,7 @@ func (s *submitted) recycle() {
 	s.reply.Reset(keepBytes)
 	s.following.Reset(keepBytes)
 	s.op = operation{out: &s.reply}
-	s.Trace, s.call.Spec = nil, nil
+	s.Trace, s.call.Spec, s.Hints = nil, nil, slices.Delete(s.Hints, 0, len(s.Hints))
 	s.Waited = 0
 	s.More = false
 	s.replyLoan, s.others = 0, 0

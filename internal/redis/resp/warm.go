@@ -10,9 +10,10 @@ type warming [2]*submitted
 func (w *warming) take(more bool) *submitted {
 	s := w[0]
 	if w[0], w[1] = w[1], nil; w[0] != nil {
-		const usualArgs, usualArgBytes = 12, 256
+		const usualArgs, usualArgBytes, usualKeys = 12, 256, 3
 		prefetch.NextToWrite(w[0].call.Args[:0], usualArgs)
 		prefetch.NextToWrite(w[0].arguments[:0], usualArgBytes)
+		prefetch.NextToWrite(w[0].Hints, usualKeys)
 	}
 	if more {
 		w[1] = spareSubmitted.Get().(*submitted)

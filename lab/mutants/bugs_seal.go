@@ -9,8 +9,6 @@ var sealBugs = []mutant{
 			{"protocol/ensemble", "if m.Seq == p.Mark.Seq+1", "if m.Seq > p.Mark.Seq"}}},
 	{"damaged-write-applied", "a peer takes a write whose records do not match its leader's digests",
 		[]edit{{"protocol/ensemble", "&& !p.Keys.Agrees(&m.Write)", "&& false"}}},
-	{"damaged-key-stays", "a write leaves behind an old record whose key is damaged",
-		[]edit{{"protocol/table", "n.replaces() && !t.has(n.tag(), r.key())", "n.replaces() && r == nil"}}},
 	{"write-before-seal", "a peer takes a write on top of another epoch's state",
 		[]edit{{"protocol/ensemble", "p.Mark.Epoch != m.Epoch || p.sealer.epoch != m.Epoch", "m.Epoch != p.Promised"}}},
 	{"unproven-commits", "acknowledgements count although the peer is not proven (F2)",

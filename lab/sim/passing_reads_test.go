@@ -13,16 +13,16 @@ func TestOnlyTheReadsOfDeletedKeysWaitForTheDeletes(t *testing.T) {
 	for _, keys := range []int{40, 300} { // A leader remembers the old entries of the first, and not all of the second.
 		onStage(t, 3, 3, func(s *story, cast []*node) {
 			for i := range keys {
-				s.exchange(fmt.Sprintf("SET seat%d held", i))
+				s.exchange(fmt.Sprintf("SET {b}seat%d held", i))
 			}
-			stall := s.hold(all(messages, kind(ensemble.Write)))
+			stall := s.hold(all(messages, from(cast[0])))
 			var reads []*utterance
 			for i := range keys {
-				s.utter(kv.Pass{}, wordsOf(fmt.Sprintf("DEL seat%d", i)))
-				reads = append(reads, s.utter(kv.Pass{}, wordsOf(fmt.Sprintf("GET seat%d", i))))
+				s.utter(kv.Pass{}, wordsOf(fmt.Sprintf("DEL {b}seat%d", i)))
+				reads = append(reads, s.utter(kv.Pass{}, wordsOf(fmt.Sprintf("GET {b}seat%d", i))))
 			}
 			for i := range keys {
-				s.require(s.hear(s.utter(kv.Pass{}, wordsOf(fmt.Sprintf("GET free%d", i)))).outcome == kv.Done, "a read waits for the deletes of other keys")
+				s.require(s.hear(s.utter(kv.Pass{}, wordsOf(fmt.Sprintf("GET {b}free%d", i)))).outcome == kv.Done, "a read waits for the deletes of other keys")
 				s.require(!reads[i].over, "a delete is shown before it is committed")
 			}
 			s.mend(stall)
@@ -36,7 +36,7 @@ func TestAReadPassesTheWritesThatAHandoverHoldsBack(t *testing.T) {
 	onStage(t, 3, 3, func(s *story, cast []*node) {
 		leader := cast[0]
 		s.hold(all(messages, from(leader)))
-		s.utter(kv.Pass{}, wordsOf("SET a 1"))
+		s.utter(kv.Pass{}, wordsOf("SET {b}first 1"))
 		leader.step(leader.core.Leave)
 		s.await("the handover has begun", func() bool { return ensemble.NeedsCommonsForAck(leader.peer(0)) })
 		before := leader.peer(0).Mark
@@ -45,5 +45,6 @@ func TestAReadPassesTheWritesThatAHandoverHoldsBack(t *testing.T) {
 		read := &utterance{call: callOf(wordsOf("GET b"))}
 		s.require(leader.core.Read(0, &kv.Txn{MayPass: true}, read), "another caller's read waits for the handover")
 		s.require(!leader.core.Read(0, &kv.Txn{}, read), "a read overtakes its own caller's write")
+		leader.crash()
 	})
 }

@@ -120,7 +120,7 @@ func (l *Lane) release(h *hosted, tickBy mono.Time) {
 // unlock is release after an event that has changed no keys.
 func (l *Lane) unlock(h *hosted, tickBy mono.Time) {
 	h.mu.Unlock()
-	if tickBy < l.dues[h.seat] {
+	if tickBy != mono.Never && tickBy < l.dues[h.seat] {
 		l.wake(h, tickBy)
 		l.due = min(l.due, max(tickBy, l.env.Now.Add(tickGap)))
 	}

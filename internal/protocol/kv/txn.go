@@ -17,7 +17,7 @@ type Basis struct {
 	Erasures *table.Erasures
 	// Uncommitted, unless nil, spares a key the wait for the deletes of others in its class of Erasures.
 	Uncommitted Uncommitted
-	Deletes  *Deletes
+	Deletes     *Deletes
 	// LastResize is at or after the last write that Resizes any pool, or zero if that is not known.
 	LastResize table.Seq
 	// Epoch is the number of the leader's epoch.

@@ -19,7 +19,7 @@ func TestARequestOfAnOlderReleaseIsListedAsUnchecked(t *testing.T) {
 		var tx kv.Txn
 		tx.Begin(kv.Basis{Keys: &keys, Settled: true, Next: 1})
 		tx.Set([]byte("seat"), []byte("ann"), 0)
-		marks.PartsOf(&tx).Mark(kv.Savepoint{}, []byte("id"), note, [][]byte{[]byte("seat")}, 0)
+		marks.PartsOf(&tx).Mark(kv.Savepoint{}, marks.Proposal{ID: []byte("id"), Note: note, Keys: [][]byte{[]byte("seat")}})
 		for _, change := range tx.Changes() {
 			keys.Apply(change)
 		}

@@ -37,7 +37,7 @@ func storedMarks() []byte {
 	})
 	write("a new date", func(tx *kv.Txn) {
 		tx.Set([]byte("absent"), []byte("bob"), table.Date(1003e6))
-		marks.PartsOf(tx).Mark(kv.Savepoint{}, []byte("id"), nil, [][]byte{[]byte("absent")}, 0)
+		marks.PartsOf(tx).Mark(kv.Savepoint{}, marks.Proposal{ID: []byte("id"), Keys: [][]byte{[]byte("absent")}})
 	})
 	for _, clauses := range []string{"SET seat ann", "IFEQ dated ann DEL seat", "PERSIST dated", "TAKE pool claim 2", "DEL claim TAKE pool claim 2"} {
 		r, _, err := basket.ParseAny(bytes.Fields([]byte("CAS.DO request " + clauses)))

@@ -71,7 +71,7 @@ var basketBugs = []mutant{
 	{"command-take-keeps-the-version", "a take across slots leaves its pool's version as it was",
 		[]edit{{"protocol/kv", "if !m.Takes() || !p.openAsOf(", "if true || !p.openAsOf("}}},
 	{"command-commit-after-its-own-timer", "a request across slots takes effect after a timer that it sets is due",
-		[]edit{{"protocol/marks", "limit(marks[i].Intent.Expiry, timeToCommit+2*age)", ""}}},
+		[]edit{{"protocol/marks", "limit(marks[i].Intent.Expiry, timeToCommit+2*p.Age)", ""}}},
 	{"look-misses-a-resize", "two looks agree although a pool has had another capacity between them",
 		[]edit{{"protocol/ensemble", "l.lastResize = m.Seq", ""}}},
 	{"count-misses-an-answered-request", "DBSIZE does not wait for a request that may have been answered",

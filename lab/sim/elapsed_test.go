@@ -361,7 +361,7 @@ func TestATenMinuteHoldIsUnderASecondLateWhileOnlyAMinorityFails(t *testing.T) {
 	t.Parallel()
 	var lateness []time.Duration
 	for seed := range cmp.Or(*holdSeeds, 6) {
-		s := &story{newWorld(*firstSeed+seed, nil)}
+		s := &story{world: newWorld(*firstSeed+seed, nil)}
 		s.params = calm(5, 5)
 		s.ensembles, s.lease, s.tokens = 1, 350*ms, seed%2 == 0
 		s.latency, s.syncTime = pick(s.rand, ms/5, 2*ms), pick(s.rand, ms/5, 4*ms)

@@ -17,7 +17,7 @@ import (
 
 // fuzzed returns a small cluster that holds a few keys, and every kind of packet that took.
 func fuzzed(tb testing.TB) (*story, []*packet) {
-	s := &story{newWorld(1, nil)}
+	s := &story{world: newWorld(1, nil)}
 	s.params = calm(3, 3)
 	s.ensembles = 1
 	var packets []*packet

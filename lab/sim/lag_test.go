@@ -283,7 +283,7 @@ func TestTwoNodesThatLosePacketsAreFoundInTime(t *testing.T) {
 // leadOfTwoLossyNodes returns for how long two nodes of five lead after they have begun to lose packets.
 func leadOfTwoLossyNodes(t *testing.T, trial int) (took time.Duration) {
 	t.Helper()
-	s := &story{newWorld(uint64(trial+1), nil)}
+	s := &story{world: newWorld(uint64(trial+1), nil)}
 	s.params = fleetOf(5, 5, 2)
 	err := s.try(func() {
 		s.found()

@@ -27,9 +27,14 @@ type utterance struct {
 	reply   string
 	over    bool
 	outcome kv.Outcome
+	// marks is set if a prepare is to make those even at its home, as it does where room is short.
+	marks bool
 }
 
 func (u *utterance) Run(tx *kv.Txn) {
+	if u.marks {
+		kv.Raw{Txn: tx}.Basis().Cramped = true
+	}
 	u.reply = string(wire.Encode(true, func(out *wire.Output) {
 		if u.call.Spec == nil {
 			out.Int(int64(tx.Census().Count()))
@@ -41,7 +46,7 @@ func (u *utterance) Run(tx *kv.Txn) {
 
 // utter sends a command to its leader. Without arguments, it counts the keys of ensemble 0.
 func (s *story) utter(pass kv.Pass, args command.Args) *utterance {
-	u, at := new(utterance), 0
+	u, at := &utterance{marks: !s.locksParts}, 0
 	if len(args) > 0 {
 		u.call, at = callOf(args), slot.Of(args[1])
 	}

@@ -54,7 +54,7 @@ type pipedOrder struct {
 const unapplied = "unapplied"
 
 func runPipeline(seed uint64, trace io.Writer) Result {
-	p := &pipeline{story: &story{newWorld(seed, trace)}}
+	p := &pipeline{story: &story{world: newWorld(seed, trace)}}
 	p.params = calm(3, 3)
 	p.ensembles, p.syncTime = 4, pick(p.rand, 200*time.Microsecond, 2*time.Millisecond)
 	return p.try(func() {

@@ -17,7 +17,11 @@ import (
 // story is a world with no faults but those that a script makes. Scripts steer the system into
 // corners that random runs reach once in a million, under all the same checks. They are about
 // ensemble 0 unless they say otherwise.
-type story struct{ *world }
+type story struct {
+	*world
+	// locksParts lets the prepares that the story sends itself lock their keys. Most stories are about marks.
+	locksParts bool
+}
 
 func calm(founders, peers int) params {
 	return params{founders: founders, peers: peers, ensembles: 2, keys: 2, valueBytes: 8, inOrder: true,
@@ -33,7 +37,7 @@ func tell(t *testing.T, p params, script func(*story)) {
 // retell is tell with random numbers that differ from one trial to the next.
 func retell(t *testing.T, trial int, p params, script func(*story)) {
 	t.Helper()
-	s := &story{newWorld(*storyStream+uint64(trial)<<32, nil)}
+	s := &story{world: newWorld(*storyStream+uint64(trial)<<32, nil)}
 	if s.params = p; *traceScript {
 		s.trace = os.Stdout
 	}

@@ -46,13 +46,18 @@ func (s *story) writesSoFar() table.Seq {
 func TestARequestTakesTheSameWritesWhetherWatchedOrNot(t *testing.T) {
 	t.Parallel()
 	for line, want := range map[string]table.Seq{
-		"CAS.DO d IFVER {b}1 0 SET {b}1 ann IFVER a 0 SET a ann": 6,
-		"CAS.DO {b}r SET {b}1 ann SET a ann":                     6,
+		"CAS.DO d IFVER {b}1 0 SET {b}1 ann IFVER a 0 SET a ann": 4,
+		"CAS.DO {b}r SET {b}1 ann SET a ann":                     4,
+		"CAS.DO {b}r IFVER {b}1 0 SET a ann":                     6,
+		"CAS.DO {b}r TAKE {b}p {b}1 1 OF 9 SET a ann":            6,
 		"CAS.DO d IFVER {b}sold 0 SET {b}sold ann SET a ann":     1,
-		"MSET a x {b}1 x": 6,
+		"CAS.DO {c}r SET {b}1 ann SET c ann":                     1,
+		"MSET a x {b}1 x":                                        4,
+		"MSET c x {b}1 x":                                        1,
 	} {
 		for _, watched := range []bool{false, true} {
 			onStage(t, 3, 3, func(s *story, _ []*node) {
+				s.locksParts = true
 				if s.exchange("SET {b}sold bob"); watched {
 					s.watchRow().history()
 				}

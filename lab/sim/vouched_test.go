@@ -114,7 +114,7 @@ func TestPeersWithoutRoomAreProvenSoundlyInAnyOrder(t *testing.T) {
 		w := newWorld(*firstSeed+seed, nil)
 		w.params = calm(5, 5)
 		w.repairLimits = repairLimitsOf(seed)
-		s := &story{w}
+		s := &story{world: w}
 		err := s.try(func() {
 			s.found()
 			s.settle()

@@ -56,10 +56,10 @@ type Reply struct {
 // Coordinator takes one request through its slots, by the steps in docs/protocol.md:
 //
 //  1. It gets a ticket from the home, or else the reply that is saved there.
-//  2. Each slot checks its clauses and marks their keys.
+//  2. Each slot checks its clauses, and marks their keys. In the home's ensemble it may only lock them.
 //  3. It reads the positions of those ensembles that have subscribers.
-//  4. The home stores the commit and the reply. The outcome is then known.
-//  5. Each slot applies its part, and then the home forgets the commit and the slots their remnants.
+//  4. The home stores the commit, the reply and the locked keys. The outcome is then known.
+//  5. Each other slot applies its part, and then the home forgets the commit and the slots their remnants.
 //
 // It may stop at any point, since the cluster settles whatever it leaves. Its calls must not overlap.
 type Coordinator struct {
@@ -103,7 +103,7 @@ type part struct {
 	copied int
 	// verbs has a bit for each Verb among them.
 	verbs uint16
-	// tried is set if it is in the latest round, and marked if it has marks there.
+	// tried is set if it is in the latest round, and marked if it has marks or locks there.
 	tried, marked bool
 	vote          Vote
 	standing
@@ -382,6 +382,9 @@ func (c *Coordinator) gather() (all Result) {
 			version := vote.Versions[0]
 			if version != 0 && verb != Increment {
 				version = max(version, p.Position)
+				if vote.Locked {
+					version = DecidingWrite
+				}
 			}
 			all.Versions, vote.Versions = append(all.Versions, version), vote.Versions[1:]
 		}

@@ -59,10 +59,14 @@ const shortestPeriodBits, longestPeriodBits = 16, 40
 
 func (c *Coordinator) decide(result Result) {
 	d := &c.decision
-	c.result, d.Result, d.Parts = result, result, nil
+	c.result, d.Result, d.Parts, d.Locked = result, result, nil, nil
 	d.Result.Found, d.Closes, d.Within = nil, false, 0
 	for i := 0; i < len(c.parts) && result.Applied(); i++ {
-		d.Parts, d.Closes = append(d.Parts, c.parts[i].CommittedPart), d.Closes || c.parts[i].vote.Closes
+		if d.Closes = d.Closes || c.parts[i].vote.Closes; c.parts[i].vote.Locked {
+			d.Locked = append(d.Locked, c.parts[i].Number)
+		} else {
+			d.Parts = append(d.Parts, c.parts[i].CommittedPart)
+		}
 		if lasts := c.parts[i].vote.Lasts; lasts > 0 {
 			// The ticket came before the vote. The margin is for the two clocks' rates.
 			lasts -= lasts / 100
@@ -101,6 +105,7 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 		c.decision.Resolve(ruling.DecidedAt)
 		c.result.Versions = c.decision.Result.Versions
 		c.end(Answered, c.result)
+		c.parts = slices.DeleteFunc(c.parts, func(p part) bool { return p.vote.Locked })
 		for from, to := range c.byEnsemble {
 			if len(c.decision.Parts) > 0 {
 				c.apply(from, to)
@@ -155,7 +160,7 @@ func (c *Coordinator) applied(s Step, done bool, left int) {
 	}
 	c.tellHome(Step{command: ForgetCommand, Writes: true})
 	for from, to := range c.byEnsemble {
-		if to-from < len(c.parts) {
+		if to-from < len(c.parts)+len(c.decision.Locked) {
 			c.tellPart(Step{command: DischargeCommand, part: from})
 		}
 	}

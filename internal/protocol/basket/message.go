@@ -282,6 +282,8 @@ type Vote struct {
 
 	// The rest is for a prepare that has marked its keys. Copied is the size of the values that the marks hold.
 	Copied int
+	// Locked is set if the home's ticket has locked the keys instead, so that the Decision will change them.
+	Locked bool
 	// Closes is set if a key is to be deleted, or to lose its timer.
 	Closes bool
 	// Watched is set if a key is to change, and the ensemble has a subscriber. The part then needs a Position.
@@ -299,7 +301,7 @@ type Vote struct {
 func (v *Vote) Append(b []byte) []byte {
 	b = v.Turn.append(v.Result.Append(codec.AppendBool(b, v.Busy)))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, v.Stamps), v.Size), v.Copied)
-	b = codec.AppendInt(codec.AppendBool(codec.AppendBool(b, v.Closes), v.Watched), v.Lasts)
+	b = codec.AppendInt(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, v.Locked), v.Closes), v.Watched), v.Lasts)
 	b = codec.AppendUint(codec.AppendInt(v.IfBlind.Append(codec.AppendBool(b, v.Conditional)), v.Spare), len(v.Left))
 	for _, left := range v.Left {
 		b = codec.AppendInt(b, left)
@@ -309,7 +311,7 @@ func (v *Vote) Append(b []byte) []byte {
 
 func readVote(r *codec.Reader) Vote {
 	const mostBytes = math.MaxInt / MaxSlots
-	v := Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes), r.Bool(), r.Bool(), r.Int(), r.Bool(), ReadResult(r), r.Int()}
+	v := Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes), r.Bool(), r.Bool(), r.Bool(), r.Int(), r.Bool(), ReadResult(r), r.Int()}
 	for range r.UintUpTo(MaxClauses) {
 		v.Left = append(v.Left, r.Int())
 	}
@@ -373,7 +375,12 @@ type Decision struct {
 	// PeriodBits is for a refusal. The home may turn that down unless it comes in the same period as its ticket, of
 	// two to this power of microseconds.
 	PeriodBits int
+	// Locked has the Numbers of the parts whose Votes say so. They are not among the Commit's.
+	Locked []uint64
 }
+
+// Commits reports whether the request takes effect by d.
+func (d *Decision) Commits() bool { return len(d.Parts)+len(d.Locked) > 0 }
 
 // DecidingWrite stands for the seq of the write that stores a Decision, among that Decision's positions and versions. No counter has this value.
 const DecidingWrite = math.MaxInt64
@@ -396,12 +403,15 @@ func (d *Decision) Resolve(seq uint64) {
 // Append encodes d.
 func (d *Decision) Append(b []byte) []byte {
 	b = d.Result.Append(d.Ticket.append(d.Saving.append(d.Commit.Append(b))))
-	return codec.AppendUint(codec.AppendInt(codec.AppendUint(codec.AppendBool(b, d.Closes), d.Caller), d.Within), d.PeriodBits)
+	b = codec.AppendUint(codec.AppendInt(codec.AppendUint(codec.AppendBool(b, d.Closes), d.Caller), d.Within), d.PeriodBits)
+	return appendNumbers(b, d.Locked)
 }
 
 // ReadDecision decodes what Decision.Append wrote.
 func ReadDecision(r *codec.Reader) Decision {
-	return Decision{ReadCommit(r), readSaving(r), readTicket(r), ReadResult(r), r.Bool(), uint32(r.Uint()), r.Int(), r.UintUpTo(math.MaxUint8)}
+	d := Decision{ReadCommit(r), readSaving(r), readTicket(r), ReadResult(r), r.Bool(), uint32(r.Uint()), r.Int(), r.UintUpTo(math.MaxUint8), readNumbers(r)}
+	r.Require(len(d.Locked) <= MaxSlots)
+	return d
 }
 
 // Standing is how an attempt stands at its home.

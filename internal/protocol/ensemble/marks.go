@@ -73,7 +73,10 @@ func (l *leadership) needMarks() *markedKeys {
 
 // noteTicket follows an accepted run that has handled a ticket, and its write if it has one.
 func (l *leadership) noteTicket(tx *kv.Txn) {
-	if l.tickets.Note(tx); !l.tickets.IsEmpty() {
+	if l.tickets.Note(tx) {
+		l.needMarks().wakeAll()
+	}
+	if !l.tickets.IsEmpty() {
 		l.needMarks() // Its ticks let them lapse.
 	}
 }

@@ -14,8 +14,8 @@ import (
 // Tickets is the attempts at requests across slots that may yet commit in one leadership. It is only in the leader's
 // memory, and dropping a ticket is always safe: its attempt is then aborted. Transactions only read it.
 //
-// A ticket locks its request's key, which is absent. Nobody can read or write that until the ticket is dropped, or until the
-// write that spends it is committed.
+// A ticket locks its request's key, which is absent, and the keys of its LockedParts. Nobody can read or write those until the
+// ticket is dropped or spent, and no read can pass the write that spends it.
 type Tickets struct {
 	// Bytes, unless nil, counts the memory of all the node's tickets.
 	Bytes *atomic.Int64
@@ -59,6 +59,7 @@ type ticket struct {
 	locks bool
 	// spentAt is the write that has stored its decision, or zero.
 	spentAt table.Seq
+	parts   []*LockedPart
 	lapse
 }
 
@@ -76,34 +77,36 @@ func (t *ticket) isOver(committed table.Seq) bool { return t.spentAt != 0 && t.s
 // IsEmpty reports whether there are none.
 func (ts *Tickets) IsEmpty() bool { return len(ts.byRequest) == 0 }
 
-// Locks reports whether a key is locked, given the last committed write. The Tickets may be nil.
-func (ts *Tickets) Locks(key []byte, committed table.Seq) bool {
+// Locks reports whether a key is locked, for one who sees the writes up to a seq. The Tickets may be nil.
+func (ts *Tickets) Locks(key []byte, seen table.Seq) bool {
 	if ts == nil || len(ts.locks) == 0 {
 		return false
 	}
 	t := ts.locks[string(key)]
-	return t != nil && !t.isOver(committed)
+	return t != nil && !t.isOver(seen)
 }
 
-// Undecided yields the locked keys whose replies may yet be saved.
+// Undecided yields the requests' keys whose replies may yet be saved.
 func (ts *Tickets) Undecided() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for key, t := range ts.locks {
-			if t.spentAt == 0 && !yield(key) {
+			if t.spentAt == 0 && t.locks && t.key == key && !yield(key) {
 				return
 			}
 		}
 	}
 }
 
-// frozen returns a copy that has only those locks, or nil.
+// frozen returns a copy that has only the locks of undecided attempts, or nil.
 func (ts *Tickets) frozen() *Tickets {
 	if ts == nil || len(ts.locks) == 0 {
 		return nil
 	}
 	copied, undecided := &Tickets{locks: map[string]*ticket{}}, new(ticket)
-	for key := range ts.Undecided() {
-		copied.locks[key] = undecided
+	for key, t := range ts.locks {
+		if t.spentAt == 0 {
+			copied.locks[key] = undecided
+		}
 	}
 	return copied
 }
@@ -116,6 +119,8 @@ type ticketing struct {
 	// lock is the key that a new ticket is to lock, if locks is set.
 	lock  []byte
 	locks bool
+	// part is the one to be locked or unlocked.
+	part *LockedPart
 }
 
 type ticketAct uint8
@@ -125,6 +130,8 @@ const (
 	opensTicket
 	keepsTicket
 	dropsTicket
+	locksPart
+	unlocksPart
 	spendsOnCommit
 	spendsOnRefusal
 )
@@ -132,10 +139,13 @@ const (
 // HandlesTicket reports whether the run has business with its leader's Tickets. It must then have seen the uncommitted writes too.
 func (tx *ticketing) HandlesTicket() bool { return tx.act != 0 }
 
-// meetsLock blocks the transaction if an absent key is locked, by a ticket that it does not drop.
+// meetsLock blocks the transaction if a key is locked, by a ticket that it does not drop.
 func (tx *Txn) meetsLock(key []byte) bool {
-	ts := tx.basis.Tickets
-	locked := !tx.passesLocks && ts.Locks(key, tx.basis.Committed) && (tx.act != dropsTicket || ts.locks[string(key)].Attempt != tx.attempt)
+	ts, seen := tx.basis.Tickets, tx.basis.Next-1
+	if len(tx.basis.Replaced) > 0 {
+		seen = tx.basis.Committed
+	}
+	locked := !tx.passesLocks && ts.Locks(key, seen) && (tx.act != dropsTicket || ts.locks[string(key)].Attempt != tx.attempt)
 	if locked {
 		tx.block(key, writing)
 	}
@@ -201,8 +211,8 @@ func (h Home) Keep() { h.act = keepsTicket }
 
 // Holds reports whether the attempt still has the ticket of that number, and returns when it got that.
 func (h Home) Holds(number uint64) (openedAt elapsed.Time, held bool) {
-	t := h.basis.Tickets.byRequest[h.attempt.Request]
-	if t == nil || t.Attempt != h.attempt || t.number != number || t.spentAt != 0 {
+	t := h.basis.Tickets.ticketOf(h.attempt)
+	if t == nil || t.number != number {
 		return 0, false
 	}
 	return t.openedAt, true
@@ -221,9 +231,11 @@ func (h Home) Spend(commits bool) {
 	}
 }
 
-// Note follows a run that HandlesTicket, once its write has started, if it has one.
-func (ts *Tickets) Note(tx *Txn) {
+// Note follows a run that HandlesTicket, once its write has started, if it has one. It reports whether
+// a part's keys have been unlocked.
+func (ts *Tickets) Note(tx *Txn) (unlocked bool) {
 	t, last := ts.byRequest[tx.attempt.Request], tx.basis.Next-1
+	unlocked = t != nil && len(t.parts) > 0 && tx.act != keepsTicket && tx.act != locksPart
 	if tx.act >= spendsOnCommit && len(tx.changes) == 0 {
 		tx.act = dropsTicket // Its write has been discarded.
 	}
@@ -239,6 +251,10 @@ func (ts *Tickets) Note(tx *Txn) {
 		if t != nil && t.spentAt == 0 && !tx.attempt.precedes(t.Attempt) {
 			ts.drop(t)
 		}
+	case locksPart:
+		ts.lockPart(t, tx.part)
+	case unlocksPart:
+		ts.unlockPart(t, tx.part)
 	case spendsOnCommit, spendsOnRefusal:
 		invariant.Check(t != nil && t.Attempt == tx.attempt && t.spentAt == 0, "a decision is stored only with its ticket")
 		if t.spentAt = tx.basis.Next; tx.act == spendsOnCommit {
@@ -248,6 +264,7 @@ func (ts *Tickets) Note(tx *Txn) {
 			ts.tell(t, Refused)
 		}
 	}
+	return unlocked
 }
 
 func (ts *Tickets) tell(t *ticket, news LockNews) {
@@ -279,8 +296,11 @@ func (ts *Tickets) drop(t *ticket) {
 	if t == nil {
 		return
 	}
+	for len(t.parts) > 0 {
+		ts.unlockPart(t, t.parts[0])
+	}
 	ts.count(-t.bytes())
-	if delete(ts.byRequest, t.Request); t.locks {
+	if delete(ts.byRequest, t.Request); t.locks && ts.locks[t.key] == t {
 		delete(ts.locks, t.key)
 	}
 	if t.spentAt == 0 {

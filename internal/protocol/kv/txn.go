@@ -46,6 +46,8 @@ type Basis struct {
 	Standstill                *Standstill
 	// Queue is nil unless the keys have lately had marks.
 	Queue *Queue
+	// Cramped is set if the node, or a neighbour, has no room to grow.
+	Cramped bool
 	// Tickets may be nil if no key is locked, and the transaction handles none.
 	Tickets *Tickets
 	// Audience is nil unless somebody watches a prefix.
@@ -184,8 +186,8 @@ func (tx *Txn) read(key []byte, e *table.Entry) (present bool) {
 	}
 	if !present {
 		*e = table.Entry{}
-		tx.meetsLock(key)
 	}
+	tx.meetsLock(key)
 	return present
 }
 
@@ -307,12 +309,14 @@ func (tx *Txn) Work() int { return tx.work + tx.bytesSet + tx.forgone }
 // Overspent reports whether Spend has refused.
 func (tx *Txn) Overspent() bool { return tx.work > MaxWorkBytes-tx.workWithheld }
 
-// Discard drops the transaction's write. Its result must then show nothing that it read.
+// Discard drops the transaction's write, or the locks that stand for one. Its result must then show nothing that it read.
 func (tx *Txn) Discard() {
 	clear(tx.changes)
 	tx.changes = tx.changes[:0]
 	tx.index, tx.overwritten = nil, nil
-	tx.advances = false
+	if tx.advances = false; tx.act == locksPart {
+		tx.ticketing = ticketing{}
+	}
 }
 
 // Version returns the version that the keys set by this transaction will have.

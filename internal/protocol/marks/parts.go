@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -30,26 +31,29 @@ var (
 // so each attempt has longer than the last took.
 const timeToCommit = 100_000
 
+// A Proposal is what a prepare knows of its part.
+type Proposal struct {
+	// Note is for whoever must find out the request's fate.
+	ID, Note []byte
+	// Keys has those of its clauses, and gets sorted.
+	Keys [][]byte
+	// Age is the request's, in microseconds.
+	Age int64
+	// Lockable names the part, unless it cannot do with locks.
+	Lockable *basket.Part
+}
+
 // Mark turns the changes since a savepoint into a part. Each of the keys that has been changed gets the change as its
-// intent, and each other one gets a check. The note is for whoever must find out the request's fate. Mark sorts the keys.
-// Given the request's age, it returns for how long that may take effect, or zero if no timer limits it. Both are in microseconds.
-func (ps Parts) Mark(since kv.Savepoint, id, note []byte, keys [][]byte, age int64) (lasts int64) {
-	marks := ps.plan(make([]table.Mark, 0, table.UsualKeys), since, id, keys)
-	name := table.HiddenName(table.PartForm, id)
+// intent, and each other one gets a check. If locks will do, the part gets those instead, and nothing is written.
+// Mark returns for how many microseconds the request may take effect, or zero if no timer limits it.
+func (ps Parts) Mark(since kv.Savepoint, p Proposal) (lasts int64, locked bool) {
+	marks := ps.plan(make([]table.Mark, 0, table.UsualKeys), since, p.ID, p.Keys)
+	name := table.HiddenName(table.PartForm, p.ID)
 	if _, exists := ps.Load(name); exists {
 		ps.Refuse(errPartExists)
 	}
 	if ps.Blocked() {
-		return 0
-	}
-	for i := range marks {
-		if marks[i].IsWritten() {
-			ps.noteClosing(&marks[i].Base, &marks[i].Intent)
-		}
-		if !ps.SpendOnRecord(len(marks[i].Base.Value) + len(marks[i].Intent.Value)) {
-			ps.Refuse(kv.ErrOverspent)
-			return 0
-		}
+		return 0, false
 	}
 	limit := func(timer table.Timer, least int64) {
 		if left := max(timer.Left(ps.Basis().Now), least); timer != 0 {
@@ -57,11 +61,21 @@ func (ps Parts) Mark(since kv.Savepoint, id, note []byte, keys [][]byte, age int
 		}
 	}
 	for i := range marks {
+		if marks[i].IsWritten() {
+			ps.noteClosing(&marks[i].Base, &marks[i].Intent)
+		}
+		if !ps.SpendOnRecord(len(marks[i].Base.Value) + len(marks[i].Intent.Value)) {
+			ps.Refuse(kv.ErrOverspent)
+			return 0, false
+		}
 		limit(marks[i].Base.Expiry, 1)
 		limit(ps.Pools().ReliedOn(marks[i]), 1)
-		limit(marks[i].Intent.Expiry, timeToCommit+2*age)
+		limit(marks[i].Intent.Expiry, timeToCommit+2*p.Age)
 	}
-	value := codec.AppendBytes(append(make([]byte, 0, 4+len(note)+len(keys)*(2+len(keys[0]))), byte(table.PartForm)), note)
+	if p.Lockable != nil && ps.lock(*p.Lockable, marks) {
+		return lasts, true
+	}
+	value := codec.AppendBytes(append(make([]byte, 0, 4+len(p.Note)+len(marks)*(2+len(p.Keys[0]))), byte(table.PartForm)), p.Note)
 	for i := range marks {
 		key := marks[i].Base.Key
 		if changed := ps.Changed(key); changed != nil {
@@ -71,7 +85,7 @@ func (ps Parts) Mark(since kv.Savepoint, id, note []byte, keys [][]byte, age int
 		value = codec.AppendBytes(value, key)
 	}
 	ps.Change(table.Entry{Key: name, Value: value, Version: ps.Basis().Next, Kind: table.Marked})
-	return lasts
+	return lasts, false
 }
 
 // TryMark blocks the transaction if Mark would. Its changes must then be dropped.

@@ -26,7 +26,7 @@ func commit(b kv.Basis, run func(*kv.Txn)) kv.Basis {
 func markedSeat() kv.Basis {
 	return commit(kv.Basis{Keys: new(table.Table), Settled: true, Next: 10}, func(tx *kv.Txn) {
 		tx.Set(seat, []byte("ann"), tx.After(1000))
-		PartsOf(tx).Mark(kv.Savepoint{}, part, nil, [][]byte{seat}, 0)
+		PartsOf(tx).Mark(kv.Savepoint{}, Proposal{ID: part, Keys: [][]byte{seat}})
 	})
 }
 

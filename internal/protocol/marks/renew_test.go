@@ -31,7 +31,7 @@ func TestARenewalChangesEveryVersionThatClientsSeeAndNothingElse(t *testing.T) {
 	run(func(tx *kv.Txn) {
 		since := tx.Save()
 		tx.Set([]byte("undecided"), value, 0)
-		PartsOf(tx).Mark(since, part, nil, [][]byte{[]byte("checked"), []byte("undecided")}, 0)
+		PartsOf(tx).Mark(since, Proposal{ID: part, Keys: [][]byte{[]byte("checked"), []byte("undecided")}})
 	})
 	b.Now.Elapsed += 1e6
 	b.Keys.Apply(b.Advance())

@@ -2,6 +2,7 @@ package participant
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
@@ -14,7 +15,7 @@ import (
 
 // homeOf has the transaction drop the attempt's ticket, unless it goes on to do something else with that.
 func homeOf(tx *kv.Txn, a basket.Attempt) kv.Home {
-	return tx.HomeOf(kv.Attempt{Request: a.Request(), Try: a.Try()})
+	return tx.HomeOf(marks.AttemptOf(a))
 }
 
 // Open returns a ticket for a new attempt, or the request's result if it has one.
@@ -40,10 +41,10 @@ func Keep(tx *kv.Txn, a basket.Attempt) { homeOf(tx, a).Keep() }
 // Close drops it.
 func Close(tx *kv.Txn, a basket.Attempt) { homeOf(tx, a) }
 
-// Decide stores a decision and its reply, if the attempt still has its ticket and the request has no reply yet.
+// Decide stores a decision, its reply and its locked parts, if the attempt still has its ticket and the request has no reply yet.
 // It may be repeated. An attempt that it turns down loses its ticket, so no earlier copy can commit afterwards.
 func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
-	home, decisions, commits := homeOf(tx, d.Attempt), marks.DecisionsOf(tx), len(d.Parts) > 0
+	home, decisions, commits := homeOf(tx, d.Attempt), marks.DecisionsOf(tx), d.Commits()
 	switch fate, note := decisions.Fate(d.ID[:], d.Generation); {
 	case fate == marks.Committed:
 		return basket.Ruling{Standing: basket.Accepted, DecidedAt: basket.ReadCommitNote(note).DecidedAt}
@@ -57,7 +58,10 @@ func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 		return ruling
 	}
 	home.Spend(commits)
-	if d.Resolve(uint64(tx.Version())); commits {
+	for _, number := range d.Locked {
+		home.Apply(number)
+	}
+	if d.Resolve(uint64(tx.Version())); len(d.Parts) > 0 {
 		var note [128]byte
 		decisions.Commit(d.ID[:], d.AppendNote(note[:0]))
 	}
@@ -73,7 +77,9 @@ func turnDown(home kv.Home, request []byte, d *basket.Decision) (_ basket.Ruling
 		return saved, true
 	}
 	openedAt, held := home.Holds(d.Ticket.Number)
-	return basket.Ruling{Standing: basket.Aborted}, !held || d.Ticket.Epoch != home.Epoch() || isTooLate(home, request, d, openedAt)
+	hasLostPart := func(number uint64) bool { return !home.IsIntact(number) }
+	return basket.Ruling{Standing: basket.Aborted},
+		!held || d.Ticket.Epoch != home.Epoch() || isTooLate(home, request, d, openedAt) || slices.ContainsFunc(d.Locked, hasLostPart)
 }
 
 // isTooLate is for a decision whose ticket was given at some time.
@@ -81,7 +87,7 @@ func turnDown(home kv.Home, request []byte, d *basket.Decision) (_ basket.Ruling
 // A subscriber of a request's key gets all the writes between its ticket and its refusal in one message. So that those spans
 // do not overlap for ever, none that overlaps an earlier one may cross from one period into the next.
 func isTooLate(home kv.Home, request []byte, d *basket.Decision, openedAt elapsed.Time) bool {
-	if len(d.Parts) > 0 {
+	if d.Commits() {
 		return int64(home.Elapsed()-openedAt) >= min(cmp.Or(d.Within, kv.TicketLife), kv.TicketLife)
 	}
 	return openedAt>>d.PeriodBits != home.Elapsed()>>d.PeriodBits && home.OverlapsRefusal() && home.IsWatched(request)
@@ -107,8 +113,11 @@ func MayHaveLostItsHome(tx *kv.Txn, a basket.Attempt) bool {
 	return a.LastLoss < (kv.Replies{Txn: tx}).LastLoss()
 }
 
-// ReleasePart takes a part's marks away, and puts back what they held.
-func ReleasePart(tx *kv.Txn, p basket.Part) { marks.PartsOf(tx).Settle(p.Name(), false, 0) }
+// ReleasePart takes a part's locks or marks away, and puts back what they held.
+func ReleasePart(tx *kv.Txn, p basket.Part) {
+	tx.Unlock(marks.AttemptOf(p.Attempt), p.Number)
+	marks.PartsOf(tx).Settle(p.Name(), false, 0)
+}
 
 // ApplyPart replaces a part's marks by their intents. It applies the other parts of its commit in the same write, if they are in this
 // ensemble, so that whoever reads or watches the whole of that sees no half of the request. It returns how many of those it has

@@ -39,7 +39,7 @@ func Check(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	return vote
 }
 
-// Prepare marks the keys of some clauses, if they would all apply, and it is the request's turn.
+// Prepare marks or locks the keys of some clauses, if they would all apply, and it is the request's turn.
 func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	b, parts, before := newBallot(tx, &p, clauses), marks.PartsOf(tx), tx.Save()
 	own := ownTerms(tx, p.Terms, clauses)
@@ -51,7 +51,12 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	isBehind := passes && b.turn().Ahead > 0
 	if passes && !isBehind {
 		var note [64]byte
-		vote.Lasts = parts.Mark(before, p.Name(), basket.PartNote{Part: p.Part, Slots: p.Slots}.Append(note[:0]), keysOf(make([][]byte, 0, 16), clauses), p.Age.Microseconds())
+		part := marks.Proposal{ID: p.Name(), Note: basket.PartNote{Part: p.Part, Slots: p.Slots}.Append(note[:0]),
+			Keys: keysOf(make([][]byte, 0, 16), clauses), Age: p.Age.Microseconds()}
+		if p.Credit == 0 {
+			part.Lockable = &p.Part
+		}
+		vote.Lasts, vote.Locked = parts.Mark(before, part)
 	}
 	if isBehind || tx.Blocked() {
 		vote = b.wait(basket.Vote{Busy: true})

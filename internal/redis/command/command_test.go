@@ -21,7 +21,7 @@ type leader struct {
 }
 
 func newLeader(t *testing.T) *leader {
-	return &leader{t, kv.Basis{Keys: new(table.Table), Erasures: new(table.Erasures), Tickets: new(kv.Tickets), Next: 1, Now: table.Times{Wall: 1000e6, Elapsed: 20e6}}}
+	return &leader{t, kv.Basis{Keys: new(table.Table), Erasures: new(table.Erasures), Tickets: new(kv.Tickets), Cramped: true, Next: 1, Now: table.Times{Wall: 1000e6, Elapsed: 20e6}}}
 }
 
 // run returns the reply to a line, with spaces for line breaks and no lengths.

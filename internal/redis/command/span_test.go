@@ -18,6 +18,7 @@ import (
 )
 
 // These tests keep all the slots in one table, and take the steps of requests across slots one at a time.
+// A leader is Cramped unless a test says otherwise, so its parts get marks although they are at their homes.
 
 // spanning is a coordinator with the steps that it has yet to send.
 type spanning struct {
@@ -375,8 +376,9 @@ func (m *market) compareAll(l *leader) {
 
 func TestRequestsAcrossSlotsTakeEffectWholeAtTheirDecisions(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(40) {
+	for seed := range uint64(60) {
 		m := &market{leader: newLeader(t), oracle: newLeader(t), Rand: rand.New(rand.NewPCG(seed, 0)), states: map[*spanning][]string{}}
+		m.Cramped = seed < 40
 		for i := range 8 {
 			m.compare(m.leader, fmt.Sprintf("SET {%d}%d.owner ann", i/4, i%4))
 		}
@@ -590,4 +592,16 @@ func TestATakeWaitsForOthersOnlyIfThereIsTooLittleForAll(t *testing.T) {
 	if l.settle(); first || second || !marks(3) || marks(4) {
 		t.Error("two takes wait for a pool of three, and not exactly one other may pass them")
 	}
+}
+
+func TestGuardingAbortsARequestThatHasLockedTheKey(t *testing.T) {
+	l := newLeader(t)
+	l.Cramped = false
+	l.expect("SET sa sold")
+	s := l.upTo(basket.DecideCommand, l.begin("MSET sa other sc other", 1))
+	l.guard("s")
+	if got := l.upTo("", s).outcome(); !strings.Contains(got, "GUARDED") {
+		t.Errorf("a blind write of a key that has been guarded gives %s", got)
+	}
+	l.expect("GET sa => sold\nGET sc => _")
 }

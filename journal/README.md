@@ -24,6 +24,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [prefer-and-rebalance](prefer-and-rebalance.md) | two commands that could undo each other; a fence that goes by what a command changes |
 | [logbook](logbook.md) | a hold could end early on a clone of its machine; why only the machine's memory can tell |
 | [zones](zones.md) | making good a lost zone without giving another a majority; choosing zones for peers and leaders |
+| [veto](veto.md) | how neighbours know that a disk is old; resuming with a majority; why a restart still needs a flag |
 | [planned-stop](planned-stop.md) | speaking to no older process; why a forgotten node is harmless; samples with baskets at every step |
 
 | The protocol | |

@@ -53,6 +53,10 @@ func addInitFlags(flags *pflag.FlagSet, req *admin.InitRequest) {
 	// write, as one simulated seed of 8,000 did. Turn it on if nobody is on call and disks are never restored from
 	// snapshots. See journal/restarts.md.
 	flags.DurationVar(&req.ResumeAfter, "resume-after", 0, resumeAfterUsage)
+	// With --resume-with-majority, every seat serves about six seconds after a power cut that leaves a zone dark. It is off because
+	// one old disk that no other voter has seen get further can then lose sales. Turn it on where disks are never restored from
+	// snapshots, and keep what they have synced. See journal/veto.md.
+	flags.BoolVar(&req.ResumeWithMajority, "resume-with-majority", false, resumeWithMajorityUsage)
 	addZoningFlags(flags, &req.Zoning)
 	flags.IntVar(&req.Nodes, "expect", 0, "wait until this many nodes have been found")
 }

@@ -34,7 +34,7 @@ cluster used, even after the backup.`,
 		return o.Restore(ctx, args[0], options)
 	})
 	addInitFlags(cmd.Flags(), &options.InitRequest)
-	for _, setting := range []string{"ensembles", "peers", "lease", "heal-after", "resume-after", "peers-in", "leaders-in"} {
+	for _, setting := range []string{"ensembles", "peers", "lease", "heal-after", "resume-after", "resume-with-majority", "peers-in", "leaders-in"} {
 		cmd.Flags().Lookup(setting).DefValue = "as in the backup"
 	}
 	options.Given = cmd.Flags().Changed

@@ -12,12 +12,14 @@ import (
 )
 
 const (
-	healAfterUsage   = "replace the peers of a node that has been down this long; 0 is never"
-	resumeAfterUsage = "after a power cut, go on without one missing peer of five after this long; it counts as one of the two bad disks; 0 is never"
+	healAfterUsage          = "replace the peers of a node that has been down this long; 0 is never"
+	resumeAfterUsage        = "after a power cut, go on without one missing peer of five after this long; it counts as one of the two bad disks; 0 is never"
+	resumeWithMajorityUsage = "after a power cut, go on with any majority of the peers; one old disk that no other voter notices can then lose sales; =false turns it off"
 )
 
 func setCommand() *cobra.Command {
 	var healAfter, resumeAfter time.Duration
+	var resumeWithMajority bool
 	var zoning meta.Zoning
 	cmd := &cobra.Command{
 		Use:   "set",
@@ -26,10 +28,11 @@ func setCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.DurationVar(&healAfter, "heal-after", 0, healAfterUsage)
-	// This is off until it is set. addInitFlags says what it gains and when to use it, and journal/restarts.md says more.
+	// These are off until they are set. addInitFlags says what they gain and when to use them, and journal/restarts.md and veto.md say more.
+	flags.BoolVar(&resumeWithMajority, "resume-with-majority", false, resumeWithMajorityUsage)
 	flags.DurationVar(&resumeAfter, "resume-after", 0, resumeAfterUsage)
 	addZoningFlags(flags, &zoning)
-	cmd.MarkFlagsOneRequired("heal-after", "resume-after", "peers-in", "leaders-in")
+	cmd.MarkFlagsOneRequired("heal-after", "resume-after", "resume-with-majority", "peers-in", "leaders-in")
 	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, _ []string) error {
 		peersIn, leadersIn := ifGiven(flags, "peers-in", &zoning.PeersIn), ifGiven(flags, "leaders-in", &zoning.LeadersIn)
 		if peersIn != nil || leadersIn != nil {
@@ -39,6 +42,11 @@ func setCommand() *cobra.Command {
 		}
 		if flags.Changed("resume-after") {
 			if err := o.SetResumeAfter(ctx, resumeAfter); err != nil {
+				return err
+			}
+		}
+		if flags.Changed("resume-with-majority") {
+			if err := o.SetResumeWithMajority(ctx, resumeWithMajority); err != nil {
 				return err
 			}
 		}

@@ -34,11 +34,12 @@ type Leaders struct {
 	// Version is the newest whose formats the cluster's keys may have.
 	Version compat.Version `json:"cluster_version"`
 	// These are as in meta.Cluster.
-	Lease       time.Duration     `json:"lease_ns"`
-	HealAfter   time.Duration     `json:"heal_after_ns"`
-	ResumeAfter time.Duration     `json:"resume_after_ns"`
-	Restoring   uint64            `json:"restoring,string"`
-	Nodes       []address.Address `json:"nodes"`
+	Lease              time.Duration     `json:"lease_ns"`
+	HealAfter          time.Duration     `json:"heal_after_ns"`
+	ResumeAfter        time.Duration     `json:"resume_after_ns"`
+	ResumeWithMajority bool              `json:"resume_with_majority,omitzero"`
+	Restoring          uint64            `json:"restoring,string"`
+	Nodes              []address.Address `json:"nodes"`
 	meta.Zoning
 	// Leaders has an index into Nodes for each ensemble. It is empty until they exist.
 	Leaders []int `json:"leaders"`
@@ -55,6 +56,7 @@ func (s *Server) leaders(*http.Request) (*Leaders, error) {
 	l := &Leaders{Cluster: c.ID, Ensembles: c.Ensembles, Peers: c.Peers, Restoring: c.Restoring, Time: node.TimeOfDay()}
 	l.Generation, l.Version = routes.State.Name().Generation, node.Gate.Standing().Stamp
 	l.Lease, l.HealAfter, l.ResumeAfter, l.Zoning = c.Lease, c.HealAfter, c.ResumeAfter, c.Zoning
+	l.ResumeWithMajority = c.ResumeWithMajority
 	for _, n := range routes.State.Nodes() {
 		if n.State != meta.Removed {
 			index[n.ID], l.Nodes = len(l.Nodes), append(l.Nodes, address.Of(n))

@@ -41,12 +41,13 @@ type InitRequest struct {
 	// Addrs must all be founders. So are the nodes that they join, or are joined by.
 	Addrs []address.Address `json:"addrs"`
 	// Nodes is how many founders to wait for, at the least.
-	Nodes       int           `json:"nodes"`
-	Ensembles   int           `json:"ensembles"`
-	Peers       int           `json:"peers"`
-	Lease       time.Duration `json:"lease_ns"`
-	HealAfter   time.Duration `json:"heal_after_ns"`
-	ResumeAfter time.Duration `json:"resume_after_ns,omitzero"`
+	Nodes              int           `json:"nodes"`
+	Ensembles          int           `json:"ensembles"`
+	Peers              int           `json:"peers"`
+	Lease              time.Duration `json:"lease_ns"`
+	HealAfter          time.Duration `json:"heal_after_ns"`
+	ResumeAfter        time.Duration `json:"resume_after_ns,omitzero"`
+	ResumeWithMajority bool          `json:"resume_with_majority,omitzero"`
 	meta.Zoning
 	// LeastGeneration and Restoring are set by a restore; see meta.Cluster. The generation itself
 	// comes from the founders' clocks.
@@ -76,7 +77,7 @@ func (r InitRequest) Settings(id meta.ClusterID) (meta.Cluster, error) {
 	cryptorand.Read(secret[:])
 	return meta.Cluster{
 		ID: id, Secret: secret, Ensembles: r.Ensembles, Peers: r.Peers, Lease: r.Lease, HealAfter: r.HealAfter,
-		ResumeAfter: r.ResumeAfter, Restoring: r.Restoring, Required: r.LeastVersion, Zoning: r.Zoning,
+		ResumeAfter: r.ResumeAfter, ResumeWithMajority: r.ResumeWithMajority, Restoring: r.Restoring, Required: r.LeastVersion, Zoning: r.Zoning,
 	}, nil
 }
 
@@ -85,17 +86,18 @@ type Verb string
 
 // The verbs. Each does what the function of the same name in package root says.
 const (
-	Drain          Verb = "drain"
-	Undrain        Verb = "undrain"
-	Remove         Verb = "remove"
-	Rebalance      Verb = "rebalance"
-	CancelMoves    Verb = "cancel-moves"
-	Prefer         Verb = "prefer"
-	AcceptLoss     Verb = "accept-loss"
-	SetHealAfter   Verb = "set-heal-after"
-	SetResumeAfter Verb = "set-resume-after"
-	SetZoning      Verb = "set-zoning"
-	// ConfirmResumeOff says that a status at revision Seen showed that every node has heard of ResumeAfter 0.
+	Drain                 Verb = "drain"
+	Undrain               Verb = "undrain"
+	Remove                Verb = "remove"
+	Rebalance             Verb = "rebalance"
+	CancelMoves           Verb = "cancel-moves"
+	Prefer                Verb = "prefer"
+	AcceptLoss            Verb = "accept-loss"
+	SetHealAfter          Verb = "set-heal-after"
+	SetResumeAfter        Verb = "set-resume-after"
+	SetResumeWithMajority Verb = "set-resume-with-majority"
+	SetZoning             Verb = "set-zoning"
+	// ConfirmResumeOff says that a status at revision Seen showed that every node has heard of the settings that are turning off.
 	ConfirmResumeOff Verb = "confirm-resume-off"
 	FinishRestore    Verb = "finish-restore"
 	Open             Verb = "open"
@@ -111,13 +113,14 @@ type Command struct {
 	Verb Verb   `json:"verb"`
 	Node string `json:"node,omitzero"`
 	// Count is the moves at once for Rebalance, and the leaders for Prefer.
-	Count       int                 `json:"count,omitzero"`
-	Ensembles   []quorum.EnsembleID `json:"ensembles,omitzero"`
-	HealAfter   time.Duration       `json:"heal_after_ns,omitzero"`
-	ResumeAfter time.Duration       `json:"resume_after_ns,omitzero"`
-	Seen        meta.Revision       `json:"seen,omitzero"`
-	Backup      uint64              `json:"backup,string,omitzero"`
-	Version     compat.Version      `json:"version,omitzero"`
+	Count              int                 `json:"count,omitzero"`
+	Ensembles          []quorum.EnsembleID `json:"ensembles,omitzero"`
+	HealAfter          time.Duration       `json:"heal_after_ns,omitzero"`
+	ResumeAfter        time.Duration       `json:"resume_after_ns,omitzero"`
+	ResumeWithMajority bool                `json:"resume_with_majority,omitzero"`
+	Seen               meta.Revision       `json:"seen,omitzero"`
+	Backup             uint64              `json:"backup,string,omitzero"`
+	Version            compat.Version      `json:"version,omitzero"`
 	// PeersIn and LeadersIn are, for SetZoning, nil if they are to stay as they are.
 	PeersIn   *meta.Quotas `json:"peers_in,omitzero"`
 	LeadersIn *string      `json:"leaders_in,omitzero"`
@@ -177,6 +180,8 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 		return func(*meta.State) ([]meta.Record, error) { return nil, nil }
 	case SetResumeAfter:
 		return root.SetResumeAfter(c.ResumeAfter)
+	case SetResumeWithMajority:
+		return root.SetResumeWithMajority(c.ResumeWithMajority)
 	case ConfirmResumeOff:
 		return root.ConfirmResumeOff(c.Seen)
 	case SetZoning:

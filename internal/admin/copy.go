@@ -57,7 +57,7 @@ func (t *Transfer) makeCut(ctx context.Context, path string) (*madeCut, error) {
 				return nil, err
 			}
 			if s := made.Settings; s != nil {
-				t.HealAfter, t.ResumeAfter, t.Zoning = s.HealAfter, s.ResumeAfter, s.Zoning
+				t.HealAfter, t.ResumeAfter, t.ResumeWithMajority, t.Zoning = s.HealAfter, s.ResumeAfter, s.ResumeWithMajority, s.Zoning
 			}
 			return made, nil
 		}

@@ -58,8 +58,9 @@ type report struct {
 
 	Lost      quorum.List
 	Restoring bool `json:",omitzero"`
-	// Resumes is set if its own copy of the settings has --resume-after.
-	Resumes bool `json:",omitzero"`
+	// Resumes and Trusts are set if its own copy of the settings has --resume-after, and --resume-with-majority.
+	Resumes, Trusts bool `json:",omitzero"`
+	OldDisk         bool `json:",omitzero"`
 	// Leads lists the ensembles that it serves, and Unsettled its peers that are not plain
 	// followers. Those are the great majority, and are left out.
 	Leads     []lead
@@ -107,7 +108,7 @@ func (s *Server) report() *report {
 	r := &report{
 		ID: n.Self(), Version: s.cfg.Version, Versions: n.Gate.Standing(), Revision: state.Revision, Confirmed: confirmed,
 		Leaving: status.Leaving, Clock: status.Clock, DiskStalled: status.DiskStalled, Full: status.Full, Exhausted: status.Exhausted, Lost: status.Lost,
-		Restoring: state.Cluster.Restoring != 0, Resumes: state.Cluster.ResumeAfter > 0,
+		Restoring: state.Cluster.Restoring != 0, Resumes: state.Cluster.ResumeAfter > 0, Trusts: state.Cluster.ResumeWithMajority, OldDisk: status.OldDisk,
 		Aside: status.Aside, Probation: status.Probation, Arriving: s.cfg.Arrival.reason(), UsersCompared: compared,
 		AsideNeighbours: status.AsideNeighbours, Heard: status.Heard, Silent: status.Silent, At: n.Now(),
 	}

@@ -24,6 +24,7 @@ const (
 	Stalled    Reason = "stalled"
 	CutOff     Reason = "cut-off"
 	Resuming   Reason = "resuming"
+	Vetoed     Reason = "vetoed"
 	Restarted  Reason = "restarted"
 	NoMajority Reason = "no-majority"
 	DataLost   Reason = "data-lost"
@@ -49,7 +50,7 @@ type Outage struct {
 
 // diagnose follows the rules of elections (quorum.Rule.Elects) to find what holds one up.
 func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
-	var silent, unheard, gone, answering, proven, resuming quorum.List
+	var silent, unheard, gone, answering, proven quorum.List
 	for _, m := range only(e.View.Members(), e.View.Votes) {
 		switch u := a.unsettled[peer{e.ID, m}]; {
 		case a.reports[m] == nil && a.lost[m]:
@@ -62,9 +63,6 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 				gone = append(gone, m)
 			} else if !u.Unproven {
 				proven = append(proven, m)
-			}
-			if a.reports[m].Resumes {
-				resuming = append(resuming, m)
 			}
 		}
 	}
@@ -85,9 +83,15 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 	case len(silent) > 0 && !majorityOfEach(e.View, answering):
 		return NoMajority, silent
 	case len(silent) > 0 && !majorityOfEach(e.View, proven):
-		votes := quorum.Votes{Given: setOf(e.View, answering), Proven: setOf(e.View, proven), Marked: kept, Excusing: setOf(e.View, resuming)}
-		_, waitIsRunning := a.resumesIn(e)
-		if waitIsRunning && e.View.Rule().Elects(votes) {
+		where := func(says func(*report) bool) quorum.Set {
+			return setOf(e.View, only(answering, func(m quorum.NodeID) bool { return says(a.reports[m]) }))
+		}
+		votes := quorum.Votes{Given: setOf(e.View, answering), Proven: setOf(e.View, proven), Marked: kept,
+			Excusing: where(func(r *report) bool { return r.Resumes }), Trusting: where(func(r *report) bool { return r.Trusts })}
+		if _, waitIsRunning := a.resumesIn(e); waitIsRunning && e.View.Rule().Elects(votes) {
+			if votes.Old = where(func(r *report) bool { return r.OldDisk }) &^ votes.Proven; !e.View.Rule().Elects(votes) {
+				return Vetoed, silent
+			}
 			return Resuming, silent
 		}
 		return Restarted, silent
@@ -239,7 +243,9 @@ func explain(reason Reason, nodes []string, needed bool) (why, remedy string) {
 	case reason == CutOff:
 		return "waiting for " + who + ": running, but not answering the other peers", "If this lasts, check the network between the peers, and the disk of " + who + "."
 	case reason == Resuming:
-		return "waiting for " + who + ": most peers have restarted, and --resume-after has not yet passed", "To resume sooner, start " + who + "."
+		return "waiting for " + who + ": most peers have restarted, and the wait for the rest has not yet passed", "To resume sooner, start " + who + "."
+	case reason == Vetoed:
+		return "waiting for " + who + ": too few of the running peers are left without those whose disks are marked as old copies", startOrRecover
 	case reason == Restarted:
 		return "waiting for " + who + ": most peers have restarted, and none can tell whether its disk is old until all have answered", startOrRecover
 	case reason == NoMajority:

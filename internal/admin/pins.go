@@ -89,6 +89,7 @@ type cutResult struct {
 type changeable struct {
 	Revision               meta.Revision
 	HealAfter, ResumeAfter time.Duration
+	ResumeWithMajority     bool
 	meta.Zoning
 }
 
@@ -220,7 +221,7 @@ func (p *pins) order(ctx context.Context, o cutOrder) (result cutResult, err err
 		return result, err
 	}
 	state := p.node().Meta()
-	result.Settings = &changeable{state.Revision, state.Cluster.HealAfter, state.Cluster.ResumeAfter, state.Cluster.Zoning}
+	result.Settings = &changeable{state.Revision, state.Cluster.HealAfter, state.Cluster.ResumeAfter, state.Cluster.ResumeWithMajority, state.Cluster.Zoning}
 	result.Generation = state.Name().Generation
 	if pinnedIn > state.Cluster.Generation {
 		result.Generation = max(result.Generation, pinnedIn)

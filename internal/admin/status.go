@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -41,11 +42,12 @@ type Status struct {
 	LostZone string `json:"lost_zone,omitzero"`
 	// HealingHeldBack is set while too many nodes are down for their peers to be replaced.
 	HealingHeldBack bool `json:"healing_held_back,omitzero"`
-	// ResumeAfter is a duration, or TurningOff. In that case ResumeUnheard names the nodes that are
-	// not known to have heard.
-	ResumeAfter   string   `json:"resume_after"`
-	ResumeUnheard []string `json:"resume_unheard,omitempty"`
-	Upgrade       Upgrade  `json:"upgrade"`
+	// ResumeAfter is a duration, and ResumeWithMajority is "true" or "false". Either may be TurningOff instead,
+	// and then ResumeUnheard names the nodes that are not known to have heard.
+	ResumeWithMajority string   `json:"resume_with_majority"`
+	ResumeAfter        string   `json:"resume_after"`
+	ResumeUnheard      []string `json:"resume_unheard,omitempty"`
+	Upgrade            Upgrade  `json:"upgrade"`
 	// Available means that every ensemble is serving, the root included, and with dates. Healthy means,
 	// besides, that every peer is caught up and hears the others, no node is stuck or slow, no view is pending, and no list is short, lopsided or misplaced.
 	Available bool `json:"available"`
@@ -188,6 +190,11 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	a.Upgrade = upgradeOf(state, a.nodes)
 	if c.ResumeTurningOff {
 		a.ResumeAfter = TurningOff
+	}
+	if a.ResumeWithMajority = strconv.FormatBool(c.ResumeWithMajority); c.MajorityTurningOff {
+		a.ResumeWithMajority = TurningOff
+	}
+	if c.ResumeTurningOff || c.MajorityTurningOff {
 		a.ResumeUnheard = a.nodesBefore(c.Revision)
 	}
 	for id := quorum.Root; int(id) < c.Ensembles; id++ {
@@ -329,6 +336,7 @@ func (a *assessment) addNode(n *meta.Node) {
 	warn(len(unheard) > 0, "cannot hear "+strings.Join(names(a.state, unheard[:min(len(unheard), listedNodes)]), ", ")+"; check the network")
 	warn(r.Full, "memory or disk full, refusing growth")
 	warn(r.DiskStalled, "disk stalled")
+	warn(r.OldDisk, "its disk is an old copy, and it has not yet caught up")
 	warn(r.Aside != "", "SET ASIDE: "+r.Aside)
 	status.SetAside = r.Aside != ""
 	seemsWell := r.Aside == "" || r.Probation

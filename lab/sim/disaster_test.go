@@ -68,6 +68,7 @@ func TestALeaderWhoseDataWasGivenUpSealsNobody(t *testing.T) {
 		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
 		s.await("the survivor has a leader", func() bool { return s.leader(0) != nil })
 		sale := s.write(s.leader(0), 0)
+		s.move(0, c) // Otherwise the root may keep the newcomer in its place.
 		s.pass(s.lease)
 		s.mend(late)
 		s.never(4, "the survivor follows the old leader", func() bool { return c.peer(0).Promised.Node == b.id || c.peer(0).Mark.Seq < sale.version })

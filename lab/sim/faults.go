@@ -123,13 +123,14 @@ func (n *node) rollBack(keep int) bool { return n.swapDisk(n.disk.asOf(keep), ke
 // something that the node may have reported.
 func (n *node) swapDisk(other disk, stale bool) bool {
 	disk, peers, remembered := n.disk, slices.Clone(n.peers), n.mayRememberResume
-	n.disk = other
+	witnesses := n.witnesses
+	n.disk, n.witnesses = other, n.w.witnessesOf(n, other)
 	n.mayRememberResume = n.w.resumeAfter != 0
 	for i := range n.peers {
 		n.peers[i].rolledBack = true
 	}
-	if !n.w.tolerable() {
-		n.disk, n.peers, n.mayRememberResume = disk, peers, remembered
+	if !n.w.tolerable() || n.w.withMajority && !n.w.willBeNoticed(n) {
+		n.disk, n.peers, n.mayRememberResume, n.witnesses = disk, peers, remembered, witnesses
 		return false
 	}
 	n.clock.saving.diskSwapped = true
@@ -182,8 +183,8 @@ func (n *node) cutPower() {
 	for _, o := range n.w.nodes {
 		o.crash()
 		o.loseMemory()
-		if o == n && n.w.resumeAfter != 0 {
-			n.w.after(n.w.resumeAfter+n.w.leases(4)+n.w.while(), n.boot)
+		if o == n && n.w.resumeAfter != 0 || n.w.withMajority && n.w.chance(0.25) {
+			n.w.after(n.w.resumeAfter+n.w.leases(4)+n.w.while(), o.boot)
 		} else {
 			o.restart()
 		}

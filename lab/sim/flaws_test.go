@@ -19,8 +19,10 @@ func TestF1ForgottenPromiseIsNotCounted(t *testing.T) {
 		// A has stood once before, and the answers to that poll are still in the network.
 		s.drop(all(kind(ensemble.Poll), not(from(a))))
 		willing := s.tap(all(kind(ensemble.Willing), from(b)))
+		needsB := s.drop(all(kind(ensemble.Willing), from(d)))
 		c.pause(s.leases(3))
 		s.successor(c)
+		s.mend(needsB)
 		s.crown(c)
 		restoreP := s.backup(p)
 

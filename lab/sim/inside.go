@@ -39,6 +39,9 @@ func (w *world) checkStep(n *node) {
 		if n.meta.Cluster.ResumeAfter > 0 && !slices.Contains(known.excusing, p.Promised) {
 			known.excusing = append(known.excusing, p.Promised)
 		}
+		if n.meta.Cluster.ResumeWithMajority && !slices.Contains(known.trusting, p.Promised) {
+			known.trusting = append(known.trusting, p.Promised)
+		}
 		w.checkElection(n, l.id, p.View)
 		w.checkMark(n, l)
 		w.checkElapsed(n, l)
@@ -192,8 +195,11 @@ func (w *world) couldElect(id quorum.EnsembleID, v quorum.View, source *node) bo
 		return w.most(list, votes) && w.count(list, func(n *node) bool { return votes(n) || n.lost }) == len(list)
 	}
 	intact := func(n *node) bool { return marked(n) || votes(n) && v.Unsealed.Has(slices.Index(v.Old, n.id)) }
-	return votes(source) && (w.most(v.Old, proven) || unanimous(v.Old) && w.most(v.Old, intact)) &&
-		(w.most(newList(v), proven) || unanimous(v.New))
+	trusted := func(n *node) bool {
+		return marked(n) && n.core.Meta().Cluster.ResumeWithMajority && !n.lost && (proven(n) || !n.peers[id+1].rolledBack)
+	}
+	sure := func(list quorum.List) bool { return w.most(list, proven) || !v.Founding() && w.most(list, trusted) }
+	return votes(source) && (sure(v.Old) || unanimous(v.Old) && w.most(v.Old, intact)) && (sure(newList(v)) || unanimous(v.New))
 }
 
 // checkMessage checks that an answer reports nothing that has not been on its sender's disk.

@@ -51,6 +51,8 @@ type peerLedger struct {
 	// excusing is the epochs that it has promised while its metadata had --resume-after. An old disk
 	// cannot take back a vote that has been given.
 	excusing []quorum.Epoch
+	// trusting is the same for --resume-with-majority.
+	trusting []quorum.Epoch
 	// shadow is its keys after each of its uncommitted writes, while it leads.
 	shadow shadow
 	// sealing is the last epoch of its own that it was seen to have a mark in.

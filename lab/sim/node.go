@@ -47,6 +47,8 @@ type node struct {
 	clientLink clientLink
 	// mayRememberResume is set unless its disk is known to say that --resume-after is off.
 	mayRememberResume bool
+	// witnesses is the nodes that could tell, when it was last given another disk, that it had had more.
+	witnesses quorum.List
 	// release is the one that is installed, and highestStamp the highest that any of its disks has had.
 	release      compat.Range
 	highestStamp compat.Version

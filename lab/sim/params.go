@@ -20,6 +20,8 @@ type params struct {
 	// tokens gives every node a runtime directory, and resumeAfter is the cluster's setting.
 	tokens      bool
 	resumeAfter time.Duration
+	// withMajority is the cluster's --resume-with-majority.
+	withMajority bool
 
 	// storm is how long faults are made for. The gaps are means, and zero means never.
 	storm, calmFirst              time.Duration

@@ -5,19 +5,20 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/lineage"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
-// This file has the two ways in which restarted peers serve without all the others: tokens
-// (core.Token), and a limit on the wait for one missing peer (meta.Cluster.ResumeAfter).
+// This file has the ways in which restarted peers serve without all the others: tokens
+// (core.Token), a limit on the wait for one missing peer (meta.Cluster.ResumeAfter), and trust in a majority's disks.
 
-// restartsOf gives three seeds in seven tokens, and two a limit on the wait. The limit is given to
+// restartsOf gives three seeds in seven tokens, and three a limit on the wait, which in Run one of them has with a majority. The limit is given to
 // clusters of any size, though init would refuse it, since elections must not rely on that.
 func restartsOf(seed uint64, lease time.Duration) (tokens bool, resumeAfter time.Duration) {
 	kind := seed % 7
-	if kind == 4 || kind == 5 {
+	if kind >= 4 {
 		resumeAfter = lease << (seed / 7 % 4) / 4
 	}
 	return 2 <= kind && kind <= 4, resumeAfter
@@ -26,7 +27,7 @@ func restartsOf(seed uint64, lease time.Duration) (tokens bool, resumeAfter time
 func (w *world) limitTheWait(genesis meta.Delta) {
 	for _, rec := range genesis.Records {
 		if cluster, ok := rec.(*meta.Cluster); ok {
-			cluster.ResumeAfter = w.resumeAfter
+			cluster.ResumeAfter, cluster.ResumeWithMajority = w.resumeAfter, w.withMajority
 		}
 	}
 }
@@ -47,6 +48,37 @@ func (w *world) turnResumeOff() {
 		}
 		return w.resumeIsOff
 	}, func() { w.command(root.SetResumeAfter(0), func(error) {}) })
+}
+
+// witnessesOf returns the nodes whose disks show that a node has had more than is on the given one.
+func (w *world) witnessesOf(n *node, other disk) (witnesses quorum.List) {
+	lineageOf := func(d disk) lineage.Record {
+		image, err := load(slices.DeleteFunc(d.log(), func(r record) bool { return r.partition != 0 }))
+		w.require(err == nil, "a disk cannot be read: %v", err)
+		return image.Lineage()
+	}
+	has := lineageOf(other)
+	for _, o := range w.nodes {
+		if o != n && !has.Has(lineageOf(o.disk).Seen(n.id)) {
+			witnesses = append(witnesses, o.id)
+		}
+	}
+	return witnesses
+}
+
+// willBeNoticed reports whether a node that has been given an old disk is the only one, and every member of its ensembles is a witness.
+// Where a majority trusts its disks, no other old disk is borne.
+func (w *world) willBeNoticed(n *node) bool {
+	for _, l := range w.ledgers {
+		for _, v := range l.views {
+			for _, id := range v.Members() {
+				if v.Has(n.id) && id != n.id && (!n.witnesses.Has(id) || w.node(id).peers[l.id+1].rolledBack) {
+					return false
+				}
+			}
+		}
+	}
+	return true
 }
 
 // proof is what the checkers know of whether a peer will be proven after a restart.
@@ -104,6 +136,7 @@ func (w *world) checkProof(n *node, id quorum.EnsembleID, before, now standing) 
 
 // checkElection checks the promises on which a peer has newly begun to seal, by the view that it had then. Each list
 // needs a proven majority, or all of its peers that are not lost, or else all but one, each with the operator's leave.
+// Or else it needs a majority that trust their disks, none of them old to the knowledge of another voter.
 func (w *world) checkElection(leader *node, id quorum.EnsembleID, v quorum.View) {
 	epoch, known := leader.peer(id).Mark.Epoch, &leader.peers[id+1]
 	if epoch.Boot != leader.bootID || epoch == known.sealing {
@@ -118,8 +151,17 @@ func (w *world) checkElection(leader *node, id quorum.EnsembleID, v quorum.View)
 		}
 		return !n.peers[id+1].promisedProven.Less(epoch)
 	}
+	trusted := func(n *node) bool {
+		vetoes := func(o *node) bool { return v.Has(o.id) && !absent(o) && !o.peers[id+1].rolledBack }
+		vetoed := n.peers[id+1].rolledBack && !proven(n) && w.count(n.witnesses, vetoes) > 0
+		return !absent(n) && !vetoed && slices.Contains(n.peers[id+1].trusting, epoch)
+	}
 	for _, list := range [...]quorum.List{v.Old, newList(v)} {
 		if w.most(list, proven) || w.count(list, awaited) == 0 {
+			continue
+		}
+		if !v.Founding() && w.most(list, trusted) {
+			w.note(leader, "elected by a majority that trusts its disks", id)
 			continue
 		}
 		objects := func(n *node) bool { return absent(n) || !slices.Contains(n.peers[id+1].excusing, epoch) }

@@ -117,6 +117,7 @@ func newSeededWorld(seed uint64, trace io.Writer) *world {
 	w.params = drawParams(w.rand)
 	w.repairLimits = repairLimitsOf(seed)
 	w.tokens, w.resumeAfter = restartsOf(seed, w.lease)
+	w.withMajority = seed%7 == 6
 	w.market = w.marketOf(seed)
 	return w
 }

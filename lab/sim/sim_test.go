@@ -37,7 +37,7 @@ var rare = []string{
 	"election", "handover", "fetch", "gap", "query", "refuse", "stand", "repair in several parts", "restart with a draft",
 	"commit under a joint view", "view change", "view change aborted", "view change of the root", "view change to a disjoint list",
 	"ambush", "crash drops unsynced writes", "crash keeps the batch being synced", "disk rolled back", "old disk is proven",
-	"still proven after a restart", "disk swapped for one that diverged", "elected without a missing peer",
+	"still proven after a restart", "disk swapped for one that diverged", "elected without a missing peer", "elected by a majority that trusts its disks",
 	"resuming turned off", "learner promoted", "reboot during a move beside a dead node", "read passes a write",
 	"recover --lost", "lost node lives on", "machine gone after a power cut", "removed node stops", "command acknowledged", "accept loss", "refound root",
 	"wrong clocks cut off together", "wrong clock restarts", "clocks creep", "every clock jumps",

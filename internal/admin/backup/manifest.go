@@ -53,9 +53,10 @@ type Manifest struct {
 
 // Settings is the rest of what a restore takes over from the cluster that was copied; see meta.Cluster.
 type Settings struct {
-	Lease       time.Duration `json:"lease_ns"`
-	HealAfter   time.Duration `json:"heal_after_ns"`
-	ResumeAfter time.Duration `json:"resume_after_ns"`
+	Lease              time.Duration `json:"lease_ns"`
+	HealAfter          time.Duration `json:"heal_after_ns"`
+	ResumeAfter        time.Duration `json:"resume_after_ns"`
+	ResumeWithMajority bool          `json:"resume_with_majority,omitzero"`
 	meta.Zoning
 	// Version is the least at which a cluster can hold the keys.
 	Version compat.Version `json:"cluster_version,omitzero"`

@@ -46,7 +46,7 @@ func describeCluster(ctx context.Context, o Operator) (*admin.Transfer, *backup.
 		return nil, nil, rpc.Refuse("%v", compat.Release.Check(cluster.Version))
 	}
 	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers, Closed: cluster.Closed}
-	m.Settings = &backup.Settings{Lease: cluster.Lease, HealAfter: cluster.HealAfter, ResumeAfter: cluster.ResumeAfter, Version: cluster.Version}
+	m.Settings = &backup.Settings{Lease: cluster.Lease, HealAfter: cluster.HealAfter, ResumeAfter: cluster.ResumeAfter, ResumeWithMajority: cluster.ResumeWithMajority, Version: cluster.Version}
 	m.Settings.Generation, m.Settings.Zoning = cluster.Generation, cluster.Zoning
 	m.Users, err = o.usersToSave(ctx)
 	return cluster, m, err
@@ -55,6 +55,7 @@ func describeCluster(ctx context.Context, o Operator) (*admin.Transfer, *backup.
 // refreshSettings follows a cut, since the node that described the cluster may be cut off from the root.
 func refreshSettings(m *backup.Manifest, cluster *admin.Transfer) {
 	m.Settings.HealAfter, m.Settings.ResumeAfter, m.Settings.Zoning = cluster.HealAfter, cluster.ResumeAfter, cluster.Zoning
+	m.Settings.ResumeWithMajority = cluster.ResumeWithMajority
 }
 
 // warnOfClosedSlots keeps an operator from replaying only what was sold after the backup's time.

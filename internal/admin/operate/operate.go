@@ -4,7 +4,6 @@ package operate
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -89,6 +88,7 @@ func (o Operator) awaitFounding(ctx context.Context) (*admin.Status, error) {
 		o.say("WARNING: the cluster does not survive the loss of a zone. %s", crowding(status))
 	}
 	warnOfMajority(o, status.PeersIn)
+	o.say("After a power cut, an ensemble %s.%s", resuming(status), otherChoice(status))
 	return status, nil
 }
 
@@ -313,60 +313,6 @@ func (o Operator) SetHealAfter(ctx context.Context, d time.Duration) error {
 		o.say("Healing: %s.", healing(d.String()))
 	}
 	return err
-}
-
-// SetResumeAfter sets how long a restarted ensemble waits for its last peer.
-func (o Operator) SetResumeAfter(ctx context.Context, d time.Duration) error {
-	plan, err := o.do(ctx, admin.Command{Verb: admin.SetResumeAfter, ResumeAfter: d})
-	if err == nil && d == 0 {
-		err = o.confirmResumeOff(ctx, plan.Revision)
-	}
-	if err == nil {
-		o.say("After a power cut, an ensemble %s.", resuming(d.String()))
-	}
-	return err
-}
-
-// confirmResumeOff waits until every node has heard that --resume-after is off, and has the root record that.
-// It believes no status from before the given revision, whose node may never have heard that it was on.
-func (o Operator) confirmResumeOff(ctx context.Context, since meta.Revision) error {
-	deadline := time.Now().Add(hearingTimeout)
-	for {
-		status, err := o.Client.Status(ctx, false)
-		if err != nil {
-			return fmt.Errorf("--resume-after may not be off yet, so run this again: %w", err)
-		}
-		current := status.Confirmed && status.Revision >= since
-		if current && status.ResumeAfter == time.Duration(0).String() {
-			return nil
-		}
-		if current && status.ResumeAfter == admin.TurningOff && len(status.ResumeUnheard) == 0 {
-			_, err = o.do(ctx, admin.Command{Verb: admin.ConfirmResumeOff, Seen: status.Revision})
-		}
-		if err != nil || time.Now().After(deadline) || !wait.For(ctx, pollEvery) {
-			return errors.Join(errors.New(notOffYet(status.ResumeUnheard)), err)
-		}
-	}
-}
-
-// notOffYet says what is left to do while --resume-after is being turned off.
-func notOffYet(unheard []string) string {
-	const again = "tutti set --resume-after 0"
-	if len(unheard) == 0 {
-		return "--resume-after is NOT OFF YET; to finish: " + again
-	}
-	return fmt.Sprintf("--resume-after is NOT OFF YET, because %s may not have heard; start them or, if they are destroyed, declare them lost, and then: %s",
-		strings.Join(unheard, ", "), again)
-}
-
-func resuming(after string) string {
-	switch after {
-	case time.Duration(0).String():
-		return "waits for all its peers"
-	case admin.TurningOff:
-		return "may still go on without one missing peer"
-	}
-	return "goes on without one missing peer after " + after
 }
 
 // MarkLost goes on without the named nodes, and says whether that was enough. Sure says that the

@@ -36,6 +36,7 @@ func (o RestoreOptions) request(b *backup.Backup) admin.InitRequest {
 		inherit(o, "lease", &req.Lease, saved.Lease)
 		inherit(o, "heal-after", &req.HealAfter, saved.HealAfter)
 		inherit(o, "resume-after", &req.ResumeAfter, saved.ResumeAfter)
+		inherit(o, "resume-with-majority", &req.ResumeWithMajority, saved.ResumeWithMajority)
 		inherit(o, "peers-in", &req.PeersIn, saved.PeersIn)
 		inherit(o, "leaders-in", &req.LeadersIn, saved.LeadersIn)
 	}
@@ -142,6 +143,9 @@ func sameSettings(cluster *admin.Leaders, req admin.InitRequest) error {
 	compare("lease", cluster.Lease, req.Lease)
 	compare("heal-after", cluster.HealAfter, req.HealAfter)
 	compare("resume-after", cluster.ResumeAfter, req.ResumeAfter)
+	if cluster.ResumeWithMajority != req.ResumeWithMajority {
+		begunWith = append(begunWith, fmt.Sprint("--resume-with-majority=", cluster.ResumeWithMajority))
+	}
 	compare("peers-in", strconv.Quote(string(cluster.PeersIn)), strconv.Quote(string(req.PeersIn)))
 	compare("leaders-in", strconv.Quote(cluster.LeadersIn), strconv.Quote(req.LeadersIn))
 	if len(begunWith) > 0 {

@@ -154,9 +154,11 @@ func (o Operator) printSummary(s *admin.Status) {
 	if s.HealingHeldBack {
 		o.say("             healing is HELD BACK, since at least three nodes and a fifth of all are down; start them again")
 	}
-	o.say("             after a power cut, an ensemble %s", resuming(s.ResumeAfter))
-	if s.ResumeAfter == admin.TurningOff {
-		o.say("             %s", notOffYet(s.ResumeUnheard))
+	o.say("             after a power cut, an ensemble %s", resuming(s))
+	for _, setting := range []resumeSetting{resumeAfter, resumeWithMajority} {
+		if setting.in(s) == admin.TurningOff {
+			o.say("             %s", setting.notOffYet(s.ResumeUnheard))
+		}
 	}
 }
 

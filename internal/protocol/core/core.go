@@ -149,6 +149,7 @@ type Core struct {
 	routes atomic.Pointer[meta.Routes] // nil when out of date
 
 	lastRoutes *meta.Routes
+	lineage    lineageKeeper
 	stats      Stats
 	elections  []Election
 }
@@ -172,6 +173,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.Cuts = newCuts(c)
 	c.Syncs.core, c.reporter.core, c.witness.core, c.clocks.core = c, c, c, c
 	c.Odometer = odometer{core: c, Odometer: resumeOdometer(&cfg, image)}
+	c.lineage = newLineageKeeper(c, image.lineage)
 	c.hasher = table.NewHasher(state.Cluster.Secret)
 	c.whole.Commons = &ensemble.Commons{
 		Repairs: ensemble.Throttle{PerSecond: repairBytesPerSecond},
@@ -185,6 +187,8 @@ func New(cfg Config, image *Image) (*Core, error) {
 		Leases:       lease.NewView(state.Cluster.Lease, now),
 		Margin:       int64(min(cmp.Or(cfg.BacklogBytes, leastMargin), leastMargin)),
 		ResumeAfter:  state.Cluster.ResumeAfter,
+		TrustsDisks:  state.Cluster.ResumeWithMajority,
+		Lineage:      c.lineage.book,
 		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),
 		DiskLags:     cfg.DiskLags,
 		Hub:          cfg.Hub,
@@ -231,6 +235,7 @@ func (c *Core) Tick() {
 	env := &c.env
 	changed := c.pulse.listen(beliefs)
 	c.Odometer.tick()
+	c.lineage.tick()
 	c.tickWitness()
 	c.monitor.tick()
 	if c.checkHealth() || changed {

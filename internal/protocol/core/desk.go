@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/health"
 	"github.com/brightgate/tutti/internal/protocol/lease"
+	"github.com/brightgate/tutti/internal/protocol/lineage"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -31,6 +32,7 @@ type bulletin struct {
 	health           lease.Health
 	roster           uint64
 	opinions         health.Opinions
+	lineage          lineage.Notes
 	// stalls is the message about stuck leaders, and empty if there are none.
 	stalls []byte
 }
@@ -46,6 +48,7 @@ type heardNote struct {
 	from      quorum.NodeID
 	at        mono.Time
 	milestone ensemble.Milestone
+	lineage   lineage.Note
 	health.Note
 }
 

@@ -5,6 +5,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/lineage"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -24,6 +25,7 @@ type Disk interface {
 //	a  the version of this layout, and the cluster's secret, without which no key can be loaded
 //	d  the odometer, if the oscillator has no name
 //	D  the odometer and a waypoint
+//	h  how far this disk and those of the neighbours have got; see package lineage
 //	l  the lost nodes
 //	m  a record of the metadata
 //	r  the metadata's revision
@@ -53,6 +55,7 @@ const (
 	layoutTag   = 'a'
 	odometerTag = 'd'
 	waypointTag = 'D'
+	lineageTag  = 'h'
 	lostTag     = 'l'
 	recordTag   = 'm'
 	revisionTag = 'r'
@@ -78,6 +81,8 @@ func ensembleOf(partition int) quorum.EnsembleID { return quorum.EnsembleID(part
 type recorder struct {
 	disk Disk
 	buf  []byte
+	// ofPeers counts the records that were not the node's own.
+	ofPeers uint64
 }
 
 func (r *recorder) start(tag byte) []byte { return append(r.buf, tag) }
@@ -85,6 +90,9 @@ func (r *recorder) start(tag byte) []byte { return append(r.buf, tag) }
 func (r *recorder) save(partition int, record []byte) int {
 	r.disk.Save(partition, record)
 	r.buf = recycle(record)
+	if partition != ownPartition {
+		r.ofPeers++
+	}
 	return len(record)
 }
 
@@ -101,6 +109,10 @@ func (r *recorder) odometer(mileage elapsed.Mileage, at elapsed.Waypoint) int {
 
 func (r *recorder) lost(lost quorum.List) int {
 	return r.save(ownPartition, lost.Append(r.start(lostTag)))
+}
+
+func (r *recorder) lineage(rec lineage.Record) int {
+	return r.save(ownPartition, rec.Append(r.start(lineageTag)))
 }
 
 func (r *recorder) stamp(stamp uint64) int {

@@ -38,7 +38,7 @@ func (e *effects) Learned(news []meta.Record) {
 	c.cfg.Gate.UseIfStamped(c.gossip.State().Cluster.Version)
 	leadersIn := c.Meta().Cluster.LeadersIn
 	c.state.Store(c.gossip.State())
-	c.env.ResumeAfter = c.Meta().Cluster.ResumeAfter
+	c.env.ResumeAfter, c.env.TrustsDisks = c.Meta().Cluster.ResumeAfter, c.Meta().Cluster.ResumeWithMajority
 	c.env.LastLoss.Store(c.Meta().Name().Generation)
 	c.routes.Store(nil)
 	c.cfg.Log.Debug("learned", "revision", c.Meta().Revision, "records", len(news))

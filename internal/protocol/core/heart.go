@@ -11,6 +11,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/health"
 	"github.com/brightgate/tutti/internal/protocol/lease"
+	"github.com/brightgate/tutti/internal/protocol/lineage"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
 )
@@ -72,11 +73,11 @@ func (h *Heart) Receive(from quorum.NodeID, payload []byte) error {
 		switch r.Byte() {
 		case tagBeat:
 			b, roster, mileage := lease.ReadBeat(&r), r.Uint(), elapsed.Mileage(r.Int())
-			if note := health.ReadNote(&r); r.Err() == nil {
+			if disks, note := lineage.ReadNote(&r), health.ReadNote(&r); r.Err() == nil {
 				h.heardRoster(now, roster)
 				h.table.Receive(now, from, b)
 				h.echoes.Hold(now, from, note.Stamp)
-				h.desk.leaveNote(heardNote{from, now, ensemble.Milestone{Boot: b.Boot, Mileage: mileage, Arrived: h.mileage()}, note})
+				h.desk.leaveNote(heardNote{from, now, ensemble.Milestone{Boot: b.Boot, Mileage: mileage, Arrived: h.mileage()}, disks, note})
 			}
 		case tagUrgent:
 			if messages := r.Bytes(); r.Err() == nil {
@@ -144,7 +145,7 @@ func (h *Heart) send(to quorum.NodeID, b lease.Beat) {
 	note.Hoard, _ = h.hoard.Load().(room.Hoard)
 	note.Short = note.Headroom < health.ShortBelow
 	h.buf = codec.AppendUint(b.Append(append(h.buf[:0], tagBeat)), h.said.roster)
-	h.buf = note.Append(codec.AppendInt(h.buf, h.mileage()))
+	h.buf = note.Append(h.said.lineage.For(to).Append(codec.AppendInt(h.buf, h.mileage())))
 	if len(h.said.stalls) > 0 {
 		h.buf = appendUrgent(h.buf, h.said.stalls)
 	}

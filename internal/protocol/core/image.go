@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/lineage"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -34,6 +35,7 @@ type Image struct {
 	mileage           elapsed.Mileage
 	waypoint          elapsed.Waypoint
 	stamp             uint64
+	lineage           lineage.Record
 	inUse             compat.Version
 	// partitions has a place for every peer once the image is versioned.
 	partitions []*peerImage
@@ -49,6 +51,9 @@ type peerImage struct {
 
 // Empty reports whether nothing has been loaded.
 func (im *Image) Empty() bool { return !im.loaded }
+
+// Lineage returns what the disk knows of how far it and its neighbours' have got.
+func (im *Image) Lineage() lineage.Record { return im.lineage }
 
 // Load takes in one record. Each partition's must come one at a time, in order, and all of partition zero's first.
 func (im *Image) Load(partition int, record []byte) error {
@@ -103,6 +108,8 @@ func (im *Image) loadOwn(tag byte, r *codec.Reader) {
 				maps.DeleteFunc(im.records, func(_ string, old meta.Record) bool { return meta.RevisionOf(old) < first })
 			}
 		}
+	case lineageTag:
+		im.lineage = lineage.ReadRecord(r)
 	case stampTag:
 		im.stamp = r.Fixed()
 	case inUseTag:

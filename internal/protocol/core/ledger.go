@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/health"
+	"github.com/brightgate/tutti/internal/protocol/lineage"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/room"
@@ -65,9 +66,10 @@ type diskState struct {
 
 // ownRecords is what the node has saved apart from its peers, and how many of those it has.
 type ownRecords struct {
-	state *meta.State
-	lost  quorum.List
-	peers int
+	state   *meta.State
+	lost    quorum.List
+	lineage lineage.Record
+	peers   int
 }
 
 // open starts a step.

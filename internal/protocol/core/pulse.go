@@ -40,6 +40,7 @@ func (p *pulse) listen(beliefs *lease.Snapshot) (changed bool) {
 		c.env.NoteHeadroom(n.from, n.Short, n.Headroom, n.Sharers)
 		c.env.Budgets.NoteFill(n.from, n.Replies, n.Hoard)
 		c.env.Milestones.Note(n.from, n.milestone)
+		c.lineage.hear(n.from, n.lineage)
 		c.monitor.onNote(n)
 	}
 	for _, m := range p.tray.messages {
@@ -64,6 +65,7 @@ func (p *pulse) tell() {
 		b.neighbours = p.neighbours()
 	}
 	b.health, b.roster, b.opinions, b.stalls = c.env.Health, c.wall.RosterVersion(), c.monitor.judge.Opinions(), c.monitor.stalls()
+	b.lineage = c.lineage.notes
 	p.heart.desk.post(*b)
 }
 

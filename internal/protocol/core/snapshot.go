@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/lineage"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/snapshot"
@@ -18,7 +19,7 @@ import (
 func (s *Syncs) Snapshot(disk Disk, from snapshot.Cursor, bytes int) snapshot.Cursor {
 	s.records.disk = disk
 	own := s.core.ledger.ownRecords()
-	all := holdings{recorder: &s.records, state: own.state, lost: own.lost,
+	all := holdings{recorder: &s.records, state: own.state, lost: own.lost, lineage: own.lineage,
 		withPeer: func(id quorum.EnsembleID, use func(*ensemble.Durable)) {
 			if h := s.core.peer(id); h != nil {
 				h.mu.Lock()
@@ -34,8 +35,9 @@ func (s *Syncs) Snapshot(disk Disk, from snapshot.Cursor, bytes int) snapshot.Cu
 // holdings is all that a node keeps on disk, but for the odometer, the version in use and the stamp, which every batch has.
 type holdings struct {
 	*recorder
-	state *meta.State
-	lost  quorum.List
+	state   *meta.State
+	lost    quorum.List
+	lineage lineage.Record
 	// withPeer calls use if the node has a peer of the ensemble.
 	withPeer func(id quorum.EnsembleID, use func(*ensemble.Durable))
 }
@@ -85,7 +87,7 @@ func (all holdings) saveOwn(place int) int {
 	for _, n := range state.Nodes() {
 		records = append(records, n)
 	}
-	return all.layout(state.Cluster.Secret) + all.recorder.lost(all.lost) + all.meta(records, state.Revision)
+	return all.layout(state.Cluster.Secret) + all.recorder.lost(all.lost) + all.recorder.lineage(all.lineage) + all.meta(records, state.Revision)
 }
 
 // bucketAt returns a bucket that starts at a place, and holds about the given number of bytes or fewer. A key's

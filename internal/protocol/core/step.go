@@ -87,6 +87,6 @@ func (c *Core) end() {
 	for _, l := range c.lanes {
 		l.countBacklog()
 	}
-	c.ledger.setOwnRecords(ownRecords{state: c.gossip.Saved(), lost: c.gossip.Lost(), peers: len(c.hosted)})
+	c.ledger.setOwnRecords(ownRecords{state: c.gossip.Saved(), lost: c.gossip.Lost(), lineage: c.lineage.saved, peers: len(c.hosted)})
 	c.ledger.close(&c.whole)
 }

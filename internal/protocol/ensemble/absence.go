@@ -3,12 +3,13 @@ package ensemble
 import (
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // absence is how long an ensemble has waited for a leader, and for the last of its members. An
-// operator may limit the second wait (Env.ResumeAfter). Its length has no part in safety, which
+// operator may limit the second wait (Env.ResumeAfter and TrustsDisks). Its length has no part in safety, which
 // rests on quorum.Rule.Elects: it only makes it rare that the ensemble needs so much of its disks.
 type absence struct {
 	// leaderlessSince is zero while this peer is proven and has a leader.
@@ -16,7 +17,7 @@ type absence struct {
 	// heard is set if a leader has sent this peer anything since it last had none. A leader that has stopped,
 	// and whose release was lost, seems to lead whenever its node is supported. That must not end the wait.
 	heard bool
-	// The wait for the last member runs while there is no leader and at most one member is down. That
+	// The wait for the last member runs while there is no leader, and enough members are up to go on without it. That
 	// member's heartbeats do not end it, because it may send them and never vote. The wait has been
 	// running since waitRunsSince, which is zero if it is not, and had run for waitedBefore until then.
 	waitRunsSince mono.Time
@@ -38,7 +39,7 @@ func (a *absence) tick(p *Peer) {
 	a.waitRunsSince = 0
 	if hasLeader {
 		a.waitedBefore = 0
-	} else if p.rule.Absent(p.membersUp()) <= 1 {
+	} else if p.rule.Absent(p.membersUp()) <= 1 || env.TrustsDisks && p.quorumInReach() {
 		a.waitRunsSince = env.Now
 	}
 }
@@ -56,15 +57,49 @@ func (a *absence) desperate(env *Env) bool {
 	return a.leaderlessSince != 0 && env.Now >= a.leaderlessSince.Add(env.lastResort())
 }
 
-// excuses reports whether this node's copy of the settings lets an election do without one member.
-func (e *Env) excuses() bool { return e.ResumeAfter > 0 }
+// majorityWaitLeases is how long a majority that trusts its disks waits for the rest, who might know better.
+const majorityWaitLeases = 16
 
-// resumesIn returns how much longer the last member must be waited for, if there is a limit.
+// resumesIn returns how much longer the missing members must be waited for, if there is a limit.
 func (a *absence) resumesIn(env *Env) (wait time.Duration, limited bool) {
-	if !env.excuses() || a.waitRunsSince == 0 {
+	limit := env.ResumeAfter
+	if short := majorityWaitLeases * env.Leases.Period(); env.TrustsDisks && (limit == 0 || limit > short) {
+		limit = short
+	}
+	if limit == 0 || a.waitRunsSince == 0 {
 		return 0, false
 	}
-	return max(0, env.ResumeAfter-a.waited(env.Now)), true
+	return max(0, limit-a.waited(env.Now)), true
+}
+
+// Consent is what a voter says about electing without a proven majority, and without all members.
+// It goes by the settings on the voter's own disk (F13).
+type Consent struct {
+	// Excuses lets the election do without one member.
+	Excuses bool
+	// Old is set if the voter is unproven, and its disk is known to be an old copy.
+	Old bool
+	// Cleared is empty unless a majority may resume. It then has the members that have no veto left to cast on the voter's disk.
+	Cleared quorum.List
+}
+
+func (p *Peer) consent() Consent {
+	env := p.env
+	c := Consent{Excuses: env.ResumeAfter > 0, Old: !p.proven && env.Lineage.Old()}
+	for _, id := range p.members {
+		if env.TrustsDisks && (p.proven || id == env.Self || env.Lineage.Heard(id)) {
+			c.Cleared = append(c.Cleared, id)
+		}
+	}
+	return c
+}
+
+func (c Consent) append(b []byte) []byte {
+	return c.Cleared.Append(codec.AppendBool(codec.AppendBool(b, c.Excuses), c.Old))
+}
+
+func readConsent(r *codec.Reader) Consent {
+	return Consent{r.Bool(), r.Bool(), quorum.ReadList(r, 2*quorum.MaxPeers)}
 }
 
 func (p *Peer) membersUp() quorum.Set {

@@ -48,7 +48,7 @@ type ballot struct {
 	at      mono.Time
 	boot    quorum.Boot
 	proven  bool
-	excuses bool
+	consent Consent
 	mark    Mark
 	clock   elapsed.Clock
 	summary repair.Summary
@@ -207,7 +207,7 @@ func (f *following) onVote(from quorum.NodeID, m *Message) {
 		if c.ballots == nil {
 			c.ballots = map[quorum.NodeID]ballot{}
 		}
-		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, excuses: m.Excuses,
+		c.ballots[from] = ballot{at: env.Now, boot: m.Boot, proven: m.Proven, consent: m.Consent,
 			mark: m.Mark, clock: m.clock(env), summary: m.Summary, firstRound: c.round + 1}
 	case m.Kind == Confirmed && c.phase >= confirming && promised && m.Boot == b.boot:
 		// Only the boot that promised can say that the promise was not forgotten (F1).
@@ -347,9 +347,18 @@ func (c *campaign) votes(ballots map[quorum.NodeID]ballot, counts func(ballot) b
 		if !b.mark.IsZero() {
 			v.Marked = v.Marked.With(i)
 		}
-		if b.excuses && waitIsOver {
+		if b.consent.Old {
+			v.Old = v.Old.With(i)
+		}
+		if b.consent.Excuses && waitIsOver {
 			v.Excusing = v.Excusing.With(i)
 		}
+	}
+	if waitIsOver {
+		v.Trusting = p.membersWhere(func(_ int, id quorum.NodeID) bool {
+			unheard := p.membersWhere(func(_ int, other quorum.NodeID) bool { return !ballots[id].consent.Cleared.Has(other) })
+			return unheard&v.Given == 0
+		})
 	}
 	return v
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
+	"github.com/brightgate/tutti/internal/protocol/lineage"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
@@ -136,6 +137,9 @@ type Host struct {
 	LastLoss atomic.Uint32
 	// ResumeAfter is meta.Cluster.ResumeAfter.
 	ResumeAfter time.Duration
+	// TrustsDisks is meta.Cluster.ResumeWithMajority, and Lineage knows what the neighbours say of this node's disk.
+	TrustsDisks bool
+	Lineage     *lineage.Book
 	// Still is zero except while the node takes part in a cut.
 	Still Stillness
 

@@ -93,7 +93,7 @@ func (c *copier) onFetch(from quorum.NodeID, m *Message) {
 func (f *following) onPoll(from quorum.NodeID) {
 	p := f.peer
 	answer := &Message{Kind: Willing, Boot: p.env.Boot, Proven: p.proven, Mark: p.Mark, Promised: p.Promised,
-		Summary: p.summary(), Excuses: p.env.excuses()}
+		Summary: p.summary(), Consent: p.consent()}
 	holder, _ := f.candidate()
 	othersTurn := holder != 0 && holder != from
 	if p.retired() || p.env.Health.Stalled || othersTurn || f.field().PassesOver(p.env.neighbour(from)) || !f.mayPromise(from) {
@@ -145,7 +145,7 @@ func (f *following) onPrepare(from quorum.NodeID, m *Message) {
 	p.promise(m.Epoch)
 	f.court()
 	f.raiseClock(p.sealer.freshened(p, p.Clock)) // The next leader may take this reading.
-	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary(), Excuses: p.env.excuses()})
+	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary(), Consent: p.consent()})
 }
 
 // onConfirm need not wait for the disk: if the candidate has this boot's promise, that is there.

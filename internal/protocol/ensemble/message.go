@@ -120,8 +120,8 @@ type Message struct {
 	// Member is the one to reach, and Finding what a follower has to say of it.
 	Member  quorum.NodeID
 	Finding Finding
-	// Excuses is set in a vote if its sender lets the election do without one missing member.
-	Excuses bool
+	// Consent is in a vote.
+	Consent Consent
 
 	Mark Mark
 	Timing
@@ -156,7 +156,7 @@ const (
 	fSummary
 	fRequest
 	fReply // Reply, Urgent
-	fExcuses
+	fConsent
 	fMember // Member, Finding
 	fElapsed
 	fLeadersClock
@@ -164,10 +164,10 @@ const (
 
 var fieldsOf = [kinds]fields{
 	Poll:      fSender | fReleased,
-	Willing:   fSender | fPromised | fMark | fElapsed | fSummary | fExcuses,
+	Willing:   fSender | fPromised | fMark | fElapsed | fSummary | fConsent,
 	Unwilling: fPromised,
 	Prepare:   fReleased,
-	Promise:   fSender | fMark | fElapsed | fSummary | fExcuses,
+	Promise:   fSender | fMark | fElapsed | fSummary | fConsent,
 	Confirm:   fRound | fVouch,
 	Confirmed: fSender | fRound,
 	Fetch:     fRequest,
@@ -220,8 +220,8 @@ func (m *Message) Append(b []byte) []byte {
 	if f&fPromised != 0 {
 		b = m.Leader.Append(m.Promised.Append(b))
 	}
-	if f&fExcuses != 0 {
-		b = codec.AppendBool(b, m.Excuses)
+	if f&fConsent != 0 {
+		b = m.Consent.append(b)
 	}
 	if f&fReleased != 0 {
 		b = codec.AppendFixed(m.Released.Append(b), m.Heir)
@@ -280,8 +280,8 @@ func (m *Message) Read(r *codec.Reader) {
 	if f&fPromised != 0 {
 		m.Promised, m.Leader = quorum.ReadEpoch(r), quorum.ReadEpoch(r)
 	}
-	if f&fExcuses != 0 {
-		m.Excuses = r.Bool()
+	if f&fConsent != 0 {
+		m.Consent = readConsent(r)
 	}
 	if f&fReleased != 0 {
 		m.Released, m.Heir = quorum.ReadEpoch(r), quorum.NodeID(r.Fixed())

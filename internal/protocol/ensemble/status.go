@@ -32,7 +32,7 @@ type Status struct {
 	WaitingFor, Empty quorum.List
 	// Waited is how long it has been without a leader.
 	Waited time.Duration
-	// Resumes is set if it will stop waiting for its one missing member, after ResumesIn.
+	// Resumes is set if it will stop waiting for its missing members, after ResumesIn.
 	Resumes   bool
 	ResumesIn time.Duration
 }

@@ -69,6 +69,9 @@ type Cluster struct {
 	// ResumeTurningOff is set from when ResumeAfter becomes zero until every node is known to have that
 	// on its disk. Until then, the nodes that have not heard could still resume together with old disks.
 	ResumeTurningOff bool
+	// ResumeWithMajority lets a majority of restarted peers elect, unless a disk among them is known to be old.
+	// MajorityTurningOff is to it what ResumeTurningOff is to ResumeAfter.
+	ResumeWithMajority, MajorityTurningOff bool
 	// MaxMoves is how many ensembles may be changing their views at once; zero picks a default.
 	MaxMoves int
 	Zoning
@@ -173,7 +176,7 @@ const (
 	closedTag = 'E'
 	// versionedTag likewise takes the place of clusterTag, and is followed by the versions. Older releases stored bodies without it.
 	versionedTag = 'C'
-	// zonedTag is versionedTag with the Zoning after the versions.
+	// zonedTag is versionedTag with the Zoning, and whether a majority resumes, after the versions.
 	zonedTag = 'Z'
 )
 
@@ -214,6 +217,7 @@ func ReadRecord(r *codec.Reader) Record {
 		c := &Cluster{Version: max(compat.Version(r.Byte()), compat.Base), Required: max(compat.Version(r.Byte()), compat.Base)}
 		if rec = c; tag == zonedTag {
 			c.Zoning = Zoning{PeersIn: Quotas(r.Text()), LeadersIn: r.Text()}
+			c.ResumeWithMajority, c.MajorityTurningOff = r.Bool(), r.Bool()
 		}
 	default:
 		r.Require(tag == clusterTag)
@@ -225,11 +229,12 @@ func ReadRecord(r *codec.Reader) Record {
 }
 
 func (c *Cluster) appendBody(b []byte) []byte {
-	if c.Zoning == (Zoning{}) {
+	if c.Zoning == (Zoning{}) && !c.ResumeWithMajority && !c.MajorityTurningOff {
 		b = append(b, versionedTag, byte(c.Version), byte(c.Required))
 	} else {
 		b = append(b, zonedTag, byte(c.Version), byte(c.Required))
 		b = codec.AppendBytes(codec.AppendBytes(b, string(c.PeersIn)), c.LeadersIn)
+		b = codec.AppendBool(codec.AppendBool(b, c.ResumeWithMajority), c.MajorityTurningOff)
 	}
 	b = codec.AppendBytes(codec.AppendFixed(b, c.ID), c.Secret[:])
 	b = codec.AppendUint(codec.AppendUint(b, c.Ensembles), c.Peers)

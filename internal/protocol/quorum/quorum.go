@@ -70,6 +70,10 @@ type Votes struct {
 	// Excusing is the voters whose own copy of the settings lets them do without one peer. It is
 	// empty until that peer has been waited for.
 	Excusing Set
+	// Trusting is likewise those whose settings let a majority resume, and on whose disks every other voter has had its say.
+	Trusting Set
+	// Old is the unproven voters whose disks are known to be old copies.
+	Old Set
 }
 
 // MinToExcuse is the shortest list that may elect without one of its peers when no majority is
@@ -84,18 +88,24 @@ const MinToExcuse = 5
 // An excused peer counts as one of that minority, whatever its disk holds. It must be the only
 // member that has not voted, and a founding view, which chooses what data survives, excuses nobody.
 // Every voter must agree to it, since an old disk remembers old settings (F13).
+// The voters that are not known to be old must be a majority by themselves.
+//
+// Trusting voters count as if they were proven, unless their disks are empty, or known to be old or lost. That
+// is safe only if no disk among them is old without anybody knowing.
 func (r Rule) Elects(v Votes) bool {
 	excused := r.Absent(v.Given) == 1 && r.Absent(v.Given&v.Excusing) == 1 && r.old != 0
 	unanimous := func(list Set) bool {
-		if excused && list.size() >= MinToExcuse {
+		if excused && list.size() >= MinToExcuse && majority(list, v.Given&^v.Old) {
 			return true
 		}
 		return list&^v.Given&^v.Lost == 0 && majority(list, v.Given)
 	}
 	proven := v.Given & v.Proven
+	trusted := v.Given & v.Trusting & v.Marked &^ v.Old &^ v.Lost
+	sure := func(list Set) bool { return majority(list, proven) || r.old != 0 && majority(list, trusted) }
 	return r != Rule{} &&
-		(majority(r.old, proven) || unanimous(r.old) && r.Intact(v.Given, v.Given&v.Marked)) &&
-		(majority(r.new, proven) || unanimous(r.new))
+		(sure(r.old) || unanimous(r.old) && r.Intact(v.Given, v.Given&v.Marked)) &&
+		(sure(r.new) || unanimous(r.new))
 }
 
 // Intact reports whether the old list may still have all its data, given the peers that are left

@@ -143,6 +143,24 @@ func TestAnElectionWithoutOnePeerFindsEveryCommittedWrite(t *testing.T) {
 	}
 }
 
+// A majority that trusts its disks is safe however many are old, if all of those are known.
+func TestATrustingElectionFindsEveryCommittedWrite(t *testing.T) {
+	for size := 1; size <= 6; size++ {
+		v := View{Version: 1, Old: List{1, 2, 3, 4, 5, 6}[:size]}
+		rule, all := v.Rule(), everyone(v)
+		for n := range Set(1) << (3 * size) {
+			wrote, old, given := n&all, n>>size&all, n>>(2*size)
+			votes := Votes{Given: given, Marked: all, Trusting: given, Excusing: given, Old: old}
+			if given == all || !rule.Met(wrote) {
+				continue
+			}
+			if elects := rule.Elects(votes); elects != rule.Met(given&^old) || elects && given&wrote&^old == 0 {
+				t.Fatalf("with the write on %b, Elects(%+v) is %t", wrote, votes, elects)
+			}
+		}
+	}
+}
+
 func TestWhoMayBeExcused(t *testing.T) {
 	five := View{Version: 1, Old: List{1, 2, 3, 4, 5}}
 	for name, c := range map[string]struct {
@@ -150,6 +168,14 @@ func TestWhoMayBeExcused(t *testing.T) {
 		votes Votes
 		want  bool
 	}{
+		"two of five, by trust":         {five, Votes{Given: 0b00111, Marked: 0b00111, Trusting: 0b00111}, true},
+		"not unless all three trust":    {five, Votes{Given: 0b00111, Proven: 0b00100, Marked: 0b00111, Trusting: 0b00011}, false},
+		"no trust in an empty disk":     {five, Votes{Given: 0b00111, Marked: 0b00011, Trusting: 0b00111}, false},
+		"no trust in a lost one":        {five, Votes{Given: 0b00111, Marked: 0b00111, Lost: 0b00001, Trusting: 0b00111}, false},
+		"no trust among founders":       {View{}.Begin(five.Old), Votes{Given: 0b00111, Marked: 0b00111, Trusting: 0b00111}, false},
+		"trust needs both lists":        {five.Begin(List{3, 6, 7}), Votes{Given: 0b0000111, Marked: 0b0000111, Trusting: 0b0000111}, false},
+		"one beside a known old disk":   {five, Votes{Given: 0b01111, Marked: 0b01111, Excusing: 0b01111, Old: 0b00001}, true},
+		"not beside two":                {five, Votes{Given: 0b01111, Marked: 0b01111, Excusing: 0b01111, Old: 0b00011}, false},
 		"one of five":                   {five, Votes{Given: 0b01111, Marked: 0b01111, Excusing: 0b01111}, true},
 		"not unless every voter agrees": {five, Votes{Given: 0b01111, Marked: 0b01111, Excusing: 0b00111}, false},
 		"nor by the missing one's word": {five, Votes{Given: 0b01111, Marked: 0b01111, Excusing: 0b10111}, false},
@@ -208,7 +234,7 @@ func TestMoreVotesNeverHurt(t *testing.T) {
 		v := drawView(t)
 		all := everyone(v)
 		more := Votes{drawSet(t, all, "given"), drawSet(t, all, "proven"), drawSet(t, all, "marked"), drawSet(t, all, "lost"),
-			drawSet(t, all, "excusing")}
+			drawSet(t, all, "excusing"), drawSet(t, all, "trusting"), drawSet(t, all, "old")}
 		for given := range all + 1 {
 			fewer := more
 			if fewer.Given &= given; v.Rule().Elects(fewer) && !v.Rule().Elects(more) {

@@ -337,15 +337,27 @@ func SetResumeAfter(d time.Duration) Command {
 	}
 }
 
-// ConfirmResumeOff clears ResumeTurningOff. The caller has seen that every node that is not lost
-// has the cluster's record as it was at the given revision.
-func ConfirmResumeOff(seen meta.Revision) Command {
+// SetResumeWithMajority says whether a majority of restarted peers may elect. No is only in force after ConfirmResumeOff.
+func SetResumeWithMajority(on bool) Command {
 	return func(s *meta.State) ([]meta.Record, error) {
-		if !s.Cluster.ResumeTurningOff || s.Cluster.Revision > seen {
+		if s.Cluster.ResumeWithMajority == on {
 			return nil, nil
 		}
 		c := clone(s.Cluster)
-		c.ResumeTurningOff = false
+		c.ResumeWithMajority, c.MajorityTurningOff = on, !on
+		return []meta.Record{c}, nil
+	}
+}
+
+// ConfirmResumeOff clears ResumeTurningOff and MajorityTurningOff. The caller has seen that every node that is not lost
+// has the cluster's record as it was at the given revision.
+func ConfirmResumeOff(seen meta.Revision) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		if !s.Cluster.ResumeTurningOff && !s.Cluster.MajorityTurningOff || s.Cluster.Revision > seen {
+			return nil, nil
+		}
+		c := clone(s.Cluster)
+		c.ResumeTurningOff, c.MajorityTurningOff = false, false
 		return []meta.Record{c}, nil
 	}
 }

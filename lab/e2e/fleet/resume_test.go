@@ -109,6 +109,29 @@ func TestPowerCutResumesWithoutOneMachineIfTheOperatorChoseSo(t *testing.T) {
 	})
 }
 
+func TestAMajorityResumesUntilEveryNodeHasHeardOtherwise(t *testing.T) {
+	f := start(t, 5, 16)
+	f.play(func() {
+		f.tutti("set", "--resume-with-majority")
+		f.must(f.WaitAgreed(f.ctx()))
+		dark := f.Nodes()[3:]
+		f.cutPower()
+		f.startAll(f.Nodes()[:3]...)
+		f.awaitOutage(admin.Resuming, dark...)
+		f.must(f.WaitServing(f.ctx()))
+		f.write("seat", "sold by three")
+
+		_, err := f.Admin(f.ctx(), "set", "--resume-with-majority=false")
+		f.refused(err, "--resume-with-majority is NOT OFF YET")
+		f.startAll(dark...)
+		f.tutti("set", "--resume-with-majority=false")
+		f.must(f.WaitAgreed(f.ctx()))
+		if s := f.status(); s.ResumeWithMajority != "false" {
+			t.Errorf("status says %q", s.ResumeWithMajority)
+		}
+	})
+}
+
 // The nodes that have not heard could resume together with two old disks, so the setting is not off yet.
 func TestResumingIsOffOnlyWhenEveryNodeHasHeard(t *testing.T) {
 	f := start(t, 5, 4)

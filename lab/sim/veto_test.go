@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/lab/knownbug"
+)
+
+// These stories are of --resume-with-majority, and of the veto by which neighbours show that a disk is old.
+
+// majorityLeases is how long a majority waits for the rest.
+const majorityLeases = 16
+
+func withMajority() params {
+	p := calm(6, 1)
+	p.withMajority = true
+	return p
+}
+
+// sellOnThree has only the first three of the cast save a sale, and returns what takes the given nodes back to before it.
+// Whoever hears those nodes meanwhile is a witness.
+func (s *story) sellOnThree(cast []*node, unlucky ...*node) (takeBack func()) {
+	var syncs []int
+	for _, n := range unlucky {
+		syncs = append(syncs, len(n.disk.synced))
+	}
+	missed := s.drop(all(messages, to(cast[3:]...)))
+	s.write(cast[0], 0)
+	s.pass(s.leases(4))
+	return func() {
+		for i, n := range unlucky {
+			old := n.disk.asOf(syncs[i])
+			n.disk, n.witnesses = old, s.witnessesOf(n, old)
+			n.clock.saving.diskSwapped = true
+			for i := range n.peers {
+				n.peers[i].rolledBack = true
+			}
+		}
+		s.mend(missed)
+	}
+}
+
+func bootAll(nodes ...*node) {
+	for _, n := range nodes {
+		n.boot()
+	}
+}
+
+func TestAMajorityResumesAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, withMajority(), 5, func(s *story, cast []*node) {
+		takeBack := s.sellOnThree(cast)
+		s.powerCut(cast, cast[:3]...)
+		takeBack()
+		s.never(3*majorityLeases, "two peers serve", s.served)
+		cast[2].boot()
+		s.never(majorityLeases-1, "it does not wait for the rest", s.served)
+		s.require(s.within(s.leases(6), s.served), "a majority does not resume")
+		s.write(s.leader(0), 1)
+	})
+}
+
+func TestAnOldDiskIsVetoed(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]func(s *story, old *node, others []*node){
+		"at once": func(*story, *node, []*node) {},
+		"after a second power cut": func(s *story, old *node, others []*node) {
+			bootAll(old, others[0], others[1])
+			s.pass(s.leases(6))
+			s.require(old.core.Status().OldDisk, "the node does not say that its disk is old")
+			s.powerCut(append(others, old), append(others, old)...)
+		},
+		"though its neighbours heard it first, and it did not hear them": func(s *story, old *node, others []*node) {
+			deaf := s.drop(to(old))
+			bootAll(old, others[0], others[1])
+			s.pass(s.leases(6))
+			s.powerCut(append(others, old), append(others, old)...)
+			s.mend(deaf)
+		},
+		"though it has since run more often than its neighbours saw": func(s *story, old *node, _ []*node) {
+			alone := s.drop(touching(old))
+			for range 5 {
+				old.boot()
+				s.pass(s.leases(2))
+				old.crash()
+			}
+			s.mend(alone)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			onStageWith(t, withMajority(), 5, func(s *story, cast []*node) {
+				old := cast[2]
+				takeBack := s.sellOnThree(cast, old)
+				s.powerCut(cast, cast...)
+				takeBack()
+				s.drop(all(heartbeats, between(s.root(), old)))
+				before(s, old, slices.Clone(cast[3:]))
+				bootAll(cast[2:]...)
+				s.never(3*majorityLeases, "an old disk completes a majority", s.served)
+				cast[1].boot()
+				s.awaitLeader()
+			})
+		})
+	}
+}
+
+func TestADiskThatHasCaughtUpIsTrustedAgain(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, withMajority(), 5, func(s *story, cast []*node) {
+		old := cast[2]
+		takeBack := s.sellOnThree(cast, old)
+		old.crash()
+		takeBack()
+		old.boot()
+		s.await("it knows that its disk is old", func() bool { return old.core.Status().OldDisk })
+		s.await("it has caught up", func() bool { return !old.core.Status().OldDisk })
+		s.pass(s.lease)
+		s.powerCut(cast, cast[0], cast[1])
+		s.require(s.within(s.leases(majorityLeases+6), s.served), "a majority does not resume")
+	})
+}
+
+// Only D has heard how far C got. Both vote for E, but cannot hear each other.
+func TestAVoterThatCannotBeHeardKeepsItsVeto(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, withMajority(), 5, func(s *story, cast []*node) {
+		c, d, e := cast[2], cast[3], cast[4]
+		unseen := s.drop(between(c, e, s.root()))
+		takeBack := s.sellOnThree(cast, c)
+		s.powerCut(cast, cast...)
+		takeBack()
+		s.mend(unseen)
+		s.drop(between(c, d))
+		bootAll(c, d, e)
+		s.never(3*majorityLeases, "an old disk completes a majority", s.served)
+	})
+}
+
+func TestTwoOldDisksThatAreNoticedDoNotResumeWithoutAPeer(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, withResume(5), 5, func(s *story, cast []*node) {
+		takeBack := s.sellOnThree(cast, cast[1], cast[2])
+		s.powerCut(cast, cast...)
+		takeBack()
+		// The other checks take two old disks to be beyond this setting.
+		s.ledger(0).forgiven = true
+		bootAll(cast[1:]...)
+		s.never(3*resumeLeases, "two old disks resume without the sale", s.served)
+	})
+}
+
+func TestOneVoterThatKnowsAMajorityIsNotEnoughStopsIt(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, withMajority(), 5, func(s *story, cast []*node) {
+		s.drop(all(news, to(cast[3:]...)))
+		s.order(root.SetResumeWithMajority(false))
+		s.await("C has heard", func() bool { return !cast[2].core.Meta().Cluster.ResumeWithMajority })
+		s.powerCut(cast, cast[0], cast[1])
+		s.never(3*majorityLeases, "it resumes against the word of one voter", s.served)
+	})
+}
+
+func TestIdleNeighboursDoNotKeepEachOtherSaving(t *testing.T) {
+	t.Parallel()
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		s.pass(s.leases(6))
+		syncs := len(cast[1].disk.synced)
+		s.never(20, "an idle node saves", func() bool { return len(cast[1].disk.synced) > syncs })
+	})
+}
+
+// This is the price of the setting. D and E heard nothing of C while it saved the sale.
+func TestLimitAMajorityWithAnOldDiskThatNobodyNoticesLosesASale(t *testing.T) {
+	t.Parallel()
+	var failure error
+	tell(t, withMajority(), func(s *story) {
+		s.settle()
+		cast := s.nodesWhere(func(n *node) bool { return n != s.root() })
+		s.move(0, cast...)
+		s.move(1, cast...)
+		s.crown(cast[0])
+		s.pass(s.leases(6))
+		unseen := s.drop(between(cast[2], cast[3], cast[4], s.root()))
+		syncs := len(cast[2].disk.synced)
+		missed := s.drop(all(messages, to(cast[3:]...)))
+		s.write(cast[0], 0)
+		s.powerCut(cast, cast...)
+		s.mend(unseen)
+		s.mend(missed)
+		bootAll(cast[3:]...)
+		s.goBack(cast[2], syncs)
+		if s.within(s.leases(3*majorityLeases), s.served) {
+			if _, sold := s.leader(0).peer(0).Keys.Get(keyName(0)); !sold {
+				failure = errors.New("the ensemble serves, and the sold seat is free")
+			}
+		}
+	})
+	knownbug.Limit(t, failure)
+}

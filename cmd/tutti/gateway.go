@@ -38,7 +38,7 @@ or "tutti status" prints, with the cluster's name.
 
 Run it beside the application. It never fails over, and answers a command within 1.5 s,
 counted from any earlier answer on that connection, or from the end of a CAS.WAIT's own time.
-It keeps no data, and may start before the cluster. Unlike one Redis server, it refuses
+It keeps no data, and may start while the cluster is down. Unlike one Redis server, it refuses
 keys of different slots, except in CAS.DO, MGET, EXISTS, MSET, MSETNX, DEL and UNLINK.
 
 It has no password of its own. On a cluster with credentials, give it --ca; each caller

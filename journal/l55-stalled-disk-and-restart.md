@@ -47,7 +47,9 @@ The first version failed `TestStartedNodeWaitsOutItsOldSupport`. There a restart
 
 `TestAQueuedMessageMakesAHoldNoLaterThoughTheFollowersRestart` has the three orders. Its holds were 2.7 to 3.0 s late, and are now under 0.1 s late. Each write costs a follower one more look-up in a map. In nine runs each, taken in turn on a busy machine, `core.BenchmarkWrite` took 7.3 to 11.0 µs before and 8.4 to 14.1 µs after, with medians of 9.6 and 9.4.
 
-A follower can go only by the heartbeats that it has taken in. If those had queued too, and it restarts before the next message from its leader, that time is still lost. `TestKnownL55FollowersThatRestartLoseTheTimeOfQueuedHeartbeats` shows a hold that ends 3.02 s late after a queue of 3 s.
+A follower can go only by the heartbeats that it has taken in. If those had queued too, and it restarted before the next message from its leader, that time was still lost: a hold ended 3.02 s late after a queue of 3 s.
+
+Release 0.5.0 closes that. A follower now saves a copy that gains over half a lease whenever it ticks. An idle one does not tick, so the node watches how far ahead each neighbour's odometer seems, and ticks its peers when that has risen by as much. Looking only for a gap between two heartbeats would miss a queue that drains slowly. Saving at every heartbeat would cost a record for each ensemble. `TestFollowersThatRestartKeepTheTimeOfQueuedHeartbeats` is the same story.
 
 ## What no design can fix
 

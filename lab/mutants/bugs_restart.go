@@ -57,6 +57,8 @@ var restartBugs = []mutant{
 		[]edit{{"protocol/core", "k.book.Old() && k.hasCaughtUp()", "false && k.hasCaughtUp()"}}},
 	{"majority-by-one-disk", "a majority resumes although one of them has the setting off",
 		[]edit{{"protocol/ensemble", "if env.TrustsDisks && (p.proven", "if (p.proven"}}},
+	{"late-heartbeat-not-saved", "what a queued heartbeat makes up of a follower's clock is forgotten in a restart",
+		[]edit{{"protocol/ensemble", "p.tickClock()", ""}}},
 	{"token-keeps-older-stamp", "after a start, a token still accepts the disk without its last batch",
 		[]edit{{"protocol/core", "t.synced.Store(image.stamp)", "if !diskIsCurrent { t.synced.Store(image.stamp) }"}}},
 }

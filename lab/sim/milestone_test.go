@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // Scripts about the readings of the elapsed clock that followers work out from heartbeats.
@@ -61,10 +59,9 @@ func TestAQueuedMessageMakesAHoldNoLaterThoughTheFollowersRestart(t *testing.T) 
 	}
 }
 
-// The heartbeats queue too, and arrive just after the write. What they make up is only in the followers' memory.
-func TestKnownL55FollowersThatRestartLoseTheTimeOfQueuedHeartbeats(t *testing.T) {
+// The heartbeats queue too, and arrive just after the write. What they make up must reach the followers' disks.
+func TestFollowersThatRestartKeepTheTimeOfQueuedHeartbeats(t *testing.T) {
 	t.Parallel()
-	var failure error
 	p := calm(4, 1)
 	p.tokens, p.keys = true, 3
 	onStageWith(t, p, 3, func(s *story, cast []*node) {
@@ -88,11 +85,8 @@ func TestKnownL55FollowersThatRestartLoseTheTimeOfQueuedHeartbeats(t *testing.T)
 			s.cuts = nil
 			s.after(2*time.Second, func() { s.require(s.leader(0) != nil, "the election is slow") })
 		})
-		if late > 2*time.Second {
-			failure = fmt.Errorf("the hold ends %v late", late)
-		}
+		s.requireLate(late, 0, s.leases(2))
 	})
-	knownbug.Expect(t, "L55", failure)
 }
 
 // No write or seal follows the followers' stall.

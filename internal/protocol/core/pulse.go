@@ -39,7 +39,7 @@ func (p *pulse) listen(beliefs *lease.Snapshot) (changed bool) {
 	for _, n := range p.tray.notes {
 		c.env.NoteHeadroom(n.from, n.Short, n.Headroom, n.Sharers)
 		c.env.Budgets.NoteFill(n.from, n.Replies, n.Hoard)
-		c.env.Milestones.Note(n.from, n.milestone)
+		changed = c.env.NoteMilestone(n.from, n.milestone) || changed
 		c.lineage.hear(n.from, n.lineage)
 		c.monitor.onNote(n)
 	}

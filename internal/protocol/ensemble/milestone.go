@@ -1,6 +1,8 @@
 package ensemble
 
 import (
+	"time"
+
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -18,14 +20,32 @@ type Milestone struct {
 }
 
 // Milestones has the last that was heard from each neighbour.
-type Milestones struct{ of map[quorum.NodeID]Milestone }
+type Milestones struct {
+	of map[quorum.NodeID]lastMilestone
+}
 
-// Note takes in the milestone of a heartbeat.
-func (ms *Milestones) Note(from quorum.NodeID, m Milestone) {
-	if ms.of == nil {
-		ms.of = map[quorum.NodeID]Milestone{}
+type lastMilestone struct {
+	Milestone
+	// worst is the least by which that node's odometer has seemed ahead of this one's, since Note last reported a gain.
+	worst elapsed.Mileage
+}
+
+// worthSaving is how much of a copy's loss is made up at once, without waiting for a message from the leader.
+func (e *Env) worthSaving() time.Duration { return e.Leases.Period() / 2 }
+
+// NoteMilestone takes in that of a heartbeat. It reports whether copies that were taken by earlier ones may have lost much more
+// than they need, as when heartbeats have been queued or lost. The node's peers must then tick.
+func (e *Env) NoteMilestone(from quorum.NodeID, m Milestone) (gains bool) {
+	if e.Milestones.of == nil {
+		e.Milestones.of = map[quorum.NodeID]lastMilestone{}
 	}
-	ms.of[from] = m
+	last, ahead := e.Milestones.of[from], m.Mileage-m.Arrived
+	worst := min(last.worst, last.Mileage-m.Arrived)
+	if gains = last.Boot == m.Boot && int64(ahead-worst) > e.worthSaving().Microseconds(); gains || last.Boot != m.Boot {
+		worst = ahead
+	}
+	e.Milestones.of[from] = lastMilestone{m, worst}
+	return gains
 }
 
 // sealer is the last leader whose seal a peer has accepted in this boot, and that leader's own Clock.
@@ -65,5 +85,13 @@ func (f *following) raiseClock(copied elapsed.Clock) {
 	p := f.peer
 	if clock := elapsed.Higher(p.Clock, copied); clock != p.Clock && p.Keys.HasDurations() {
 		p.setMark(p.Mark, clock)
+	}
+}
+
+// tickClock saves a much better copy, which a restart would otherwise forget.
+func (f *following) tickClock() {
+	p, now := f.peer, f.peer.env.Mileage
+	if fresh := p.sealer.freshened(p, p.Clock); int64(fresh.At(now)-p.Clock.At(now)) > p.env.worthSaving().Microseconds() {
+		f.raiseClock(fresh)
 	}
 }

@@ -181,6 +181,7 @@ func (p *Peer) Tick() mono.Time {
 		due = p.lead.tick()
 	}
 	if p.lead == nil && !p.retired() {
+		p.tickClock()
 		due = p.tickFollow()
 	}
 	if p.lead != nil {

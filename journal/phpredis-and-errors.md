@@ -15,8 +15,16 @@ The library throws on every error but those that begin with `ERR`, `NOSCRIPT` an
 
 A script may say `ERR` itself, so there only Tutti's own limits are reworded. `TestNoLibraryTakesARefusedReadForAnAnswer` sends twelve such requests through each of ten libraries.
 
-`mget` still returns `false` in place of its array, for any error at all. Only an array of errors could make it throw, and other clients would take that for a result.
-Closing the connection would make it throw too, but redis-py 4 looks the same, and would then send the writes of its pipeline again. Neither was built, so this is W100.
+`mget` still returns `false` in place of its array, for any error at all, as it does with Redis. That is W100. A stand-in server gave each possible reply to the three libraries that look alike.
+
+| Reply to a failed `MGET` | phpredis 5.3 | redis-py 4 and redis-rb 4 |
+|---|---|---|
+| **An error** | Returns `false` | Throw it |
+| An array of errors | Throws it | Return the errors as the seats' values |
+| A close | Throws, with no reason | Throw, with no reason |
+| The start of an array with one error, and a close | Had not returned after 10 s | Not tried |
+
+The array gives two libraries a wrong answer for the sake of one. The close gives none, but it hides the reason from all three and from `redis-cli`, and leaves unknown the writes that were sent behind the read, which redis-py's pipelines would send again. So the error stays.
 
 ## A failed `EXEC` hung for a minute
 

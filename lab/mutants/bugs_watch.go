@@ -31,7 +31,7 @@ var watchBugs = []mutant{
 	{"watch-passes-a-mark", "subscribers are sent writes without a request across slots that may have come before them",
 		[]edit{{"protocol/watch", "b.put(k.takePlace(), e)", "b.put(w, e)"}}},
 	{"watch-starves-among-marks", "subscribers hear nothing while requests across slots overlap",
-		[]edit{{"protocol/participant", "len(vote.Versions) > 0 && parts", "false && parts"}}},
+		[]edit{{"protocol/participant", "len(vote.Versions) > 0 && isWatched", "false && isWatched"}}},
 	{"watch-waits-for-later-marks", "a write is withheld until no watched key at all is marked",
 		[]edit{{"protocol/watch", "b.writes[0].doubts == 0", "len(b.doubts) == 0"}}},
 	{"watch-places-at-the-apply", "a request that was never placed is sent after writes that may have followed it",

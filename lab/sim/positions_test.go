@@ -211,7 +211,7 @@ func TestNobodyFindsTheKeyOfARequestAbsentAfterItsPosition(t *testing.T) {
 		read := s.exchange("EXISTS d")
 		finish(stepsInAll)
 		s.require(w.history() == "[1][][2]" && read.outcome == kv.Undecided, "the watcher has had %s, and after the last of that EXISTS gave %q", w.history(), read.reply)
-		s.require(s.exchange("EXISTS d").reply == ":1\r\n" && s.unmarked(), "the request's key stays marked")
+		s.require(s.exchange("EXISTS d").reply == ":1\r\n" && !s.isLocked("d"), "the request's key stays marked")
 	})
 }
 

@@ -46,13 +46,13 @@ func (s *story) writesSoFar() table.Seq {
 func TestARequestTakesTheSameWritesWhetherWatchedOrNot(t *testing.T) {
 	t.Parallel()
 	for line, want := range map[string]table.Seq{
-		"CAS.DO d IFVER {b}1 0 SET {b}1 ann IFVER a 0 SET a ann": 4,
-		"CAS.DO {b}r SET {b}1 ann SET a ann":                     4,
-		"CAS.DO {b}r IFVER {b}1 0 SET a ann":                     6,
-		"CAS.DO {b}r TAKE {b}p {b}1 1 OF 9 SET a ann":            6,
+		"CAS.DO d IFVER {b}1 0 SET {b}1 ann IFVER a 0 SET a ann": 3,
+		"CAS.DO {b}r SET {b}1 ann SET a ann":                     3,
+		"CAS.DO {b}r IFVER {b}1 0 SET a ann":                     5,
+		"CAS.DO {b}r TAKE {b}p {b}1 1 OF 9 SET a ann":            5,
 		"CAS.DO d IFVER {b}sold 0 SET {b}sold ann SET a ann":     1,
 		"CAS.DO {c}r SET {b}1 ann SET c ann":                     1,
-		"MSET a x {b}1 x":                                        4,
+		"MSET a x {b}1 x":                                        3,
 		"MSET c x {b}1 x":                                        1,
 	} {
 		for _, watched := range []bool{false, true} {
@@ -423,4 +423,35 @@ func TestASecondWatcherGetsItsSnapshotAlthoughATicketHasComeSinceTheFirsts(t *te
 		finish(stepsInAll)
 		s.require(second.history() == "[][request]", "the second watcher has had %s", second.history())
 	})
+}
+
+func TestACommitGoesWithALaterWriteOrElseWithOneOfItsOwn(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		s.coordinate("CAS.DO b SET a ann", stepsInAll)
+		s.require(!s.unmarked(), "the story needs a commit that is left")
+		s.exchange("SET c x")
+		s.require(s.unmarked(), "the commit outlasts a write")
+
+		s.coordinate("CAS.DO {b}2 SET d ann", stepsInAll)
+		before := s.writesSoFar()
+		s.pass(time.Second)
+		s.require(s.unmarked() && s.writesSoFar() == before+1, "it takes %d writes to delete a commit", s.writesSoFar()-before)
+	})
+}
+
+func TestOnlyAPartWhoseKeysOrPoolsAreWatchedReadsAPosition(t *testing.T) {
+	t.Parallel()
+	for clause, want := range map[string]bool{"SET c x": false, "SET {b}1 x": true, "TAKE {b}pool new{b} 1": true, "PERSIST old{b}": true} {
+		onStage(t, 3, 3, func(s *story, _ []*node) {
+			s.exchange("POOL.SET {b}pool 9")
+			s.exchange("POOL.TAKE {b}pool old{b} 1 PX 99999")
+			s.watchRow().history()
+			c, read := s.newCoordinator("CAS.DO d "+clause), false
+			for steps := c.Start(); len(steps) > 0; steps = append(steps[1:], c.Handle(steps[0], s.answer(steps[0]), 0)...) {
+				read = read || isStep(steps[0], basket.PositionCommand)
+			}
+			s.require(read == want, "%s reads a position: %v", clause, read)
+		})
+	}
 }

@@ -251,11 +251,19 @@ func (c *Coordinator) tellHome(s Step) {
 	c.sendHome(s, c.decision.Attempt.Append(make([]byte, 0, usualMessage)))
 }
 
-// sendPart sends a step to the slot of its part, with the arguments that follow the key.
-func (c *Coordinator) sendPart(s Step, args ...[]byte) {
-	p := &c.parts[s.part]
-	s.Slot, s.Args = p.Slot, append(make([][]byte, 0, 2+len(args)), []byte(s.command), c.request.Clauses[p.clauses[0]].Key)
-	s.Args = append(s.Args, args...)
+// sendPart sends a step to the slot of its part, with a message unless that is nil, and some of the request's clauses.
+func (c *Coordinator) sendPart(s Step, message []byte, clauses ...int) {
+	p, count := &c.parts[s.part], 3
+	for _, i := range clauses {
+		count += len(c.request.Clauses[i].words)
+	}
+	s.Slot, s.Args = p.Slot, append(make([][]byte, 0, count), []byte(s.command), c.request.Clauses[p.clauses[0]].Key)
+	if message != nil {
+		s.Args = append(s.Args, message)
+	}
+	for _, i := range clauses {
+		s.Args = append(s.Args, c.request.Clauses[i].words...)
+	}
 	c.steps = append(slices.Grow(c.steps, len(c.parts)-s.part), s)
 }
 
@@ -282,11 +290,7 @@ func (c *Coordinator) poll(s Step) {
 		// A SET fails only by a caller's mistake, which the prepare will find.
 		p.sent = slices.DeleteFunc(slices.Clone(p.sent), func(i int) bool { return c.request.Clauses[i].Verb == Set })
 	}
-	args := append(make([][]byte, 0, 32), b.Append(make([]byte, 0, usualMessage)))
-	for _, i := range p.sent {
-		args = append(args, c.request.Clauses[i].words...)
-	}
-	c.sendPart(s, args...)
+	c.sendPart(s, b.Append(make([]byte, 0, usualMessage)), p.sent...)
 }
 
 // prepare starts a round with those of some parts that have no marks. The attempt must have its ticket.

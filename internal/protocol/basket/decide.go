@@ -17,7 +17,7 @@ func (c *Coordinator) ensembleOf(s int) int {
 }
 
 // readPositions follows once every part has its marks, and the request's key its lock. Any instant from now to the decision
-// will do as the one at which the request happens, so each ensemble with a subscriber is asked which write it has reached.
+// will do as the one at which the request happens, so each ensemble with a watched part is asked which write it has reached.
 func (c *Coordinator) readPositions() {
 	for from, to := range c.byEnsemble {
 		switch ensemble := c.ensembleOf(c.parts[from].Slot); {
@@ -28,7 +28,7 @@ func (c *Coordinator) readPositions() {
 			c.setPosition(ensemble, DecidingWrite)
 		default:
 			c.awaited++
-			c.sendPart(Step{command: PositionCommand, part: from, Urgent: true})
+			c.sendPart(Step{command: PositionCommand, part: from, Urgent: true}, nil)
 		}
 	}
 	if c.awaited == 0 {
@@ -158,7 +158,7 @@ func (c *Coordinator) applied(s Step, done bool, left int) {
 	if !c.endsRound(done) || c.stopped {
 		return
 	}
-	c.tellHome(Step{command: ForgetCommand, Writes: true})
+	c.tellHome(Step{command: ForgetCommand})
 	for from, to := range c.byEnsemble {
 		if to-from < len(c.parts)+len(c.decision.Locked) {
 			c.tellPart(Step{command: DischargeCommand, part: from})

@@ -19,7 +19,7 @@ const (
 	KeepCommand, CloseCommand = "tutti.keep", "tutti.close"
 	// DecideCommand, with that key and a Decision, replies with a Ruling.
 	DecideCommand = "tutti.decide"
-	// ForgetCommand, with that key and an Attempt, deletes a commit whose parts have all been applied.
+	// ForgetCommand, with that key and an Attempt, says that all a commit's parts are applied. A later write then deletes it.
 	ForgetCommand = "tutti.forget"
 
 	// PrepareCommand, with a key, a Ballot and clauses, replies with a Vote.
@@ -286,7 +286,7 @@ type Vote struct {
 	Locked bool
 	// Closes is set if a key is to be deleted, or to lose its timer.
 	Closes bool
-	// Watched is set if a key is to change, and the ensemble has a subscriber. The part then needs a Position.
+	// Watched is set if a key is to change, and a subscriber may follow one of the keys or their pools. The part then needs a Position.
 	Watched bool
 	// Lasts, unless zero, is how many microseconds the first timer among its keys had left.
 	Lasts int64

@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -17,7 +18,7 @@ type markedKeys struct {
 	waitingRoom
 
 	parts, commits, remnants unsettled
-	// discharged has the names of remnants that are to be deleted along with the next write.
+	// discharged has the names of commits and remnants that are to be deleted along with the next write.
 	discharged [][]byte
 	// searching is set while the keys are searched for what earlier leaders have left, up to the seq inherited.
 	// The cursor is how far that has got.
@@ -88,7 +89,7 @@ func (l *leadership) noteMarks(changes []table.Entry) {
 		m.queue.NoteChange(&changes[i], l.peer.Mark.Seq)
 		if change := &changes[i]; change.IsUnsettled() {
 			list := m.listOf(change)
-			list.entries = append(list.entries, unsettledEntry{name: change.Key, seq: change.Version})
+			list.entries, list.due = append(list.entries, unsettledEntry{name: change.Key, seq: change.Version}), 0
 		}
 	}
 	m.noteChanges(changes)
@@ -106,12 +107,12 @@ func (m *markedKeys) listOf(e *table.Entry) *unsettled {
 
 // noteLeftover follows an accepted run.
 func (m *markedKeys) noteLeftover(tx *kv.Txn) {
-	if name := (kv.Raw{Txn: tx}).Leftover(); name != nil && len(m.discharged) < len(m.remnants.entries) {
+	if name := (kv.Raw{Txn: tx}).Leftover(); name != nil && len(m.discharged) < len(m.commits.entries)+len(m.remnants.entries) {
 		m.discharged = append(m.discharged, name)
 	}
 }
 
-// withLeftovers returns the changes of a write that has been admitted, to which it adds the deletes of some remnants.
+// withLeftovers returns the changes of a write that has been admitted, to which it adds the deletes of some that are discharged.
 func (m *markedKeys) withLeftovers(tx *kv.Txn) []table.Entry {
 	if m != nil && len(m.discharged) > 0 && sizeOf(tx.Changes()) < table.MaxWriteBytes/2 {
 		kept := max(len(m.discharged)-mostDischarged, 0)
@@ -121,6 +122,24 @@ func (m *markedKeys) withLeftovers(tx *kv.Txn) []table.Entry {
 		m.discharged = slices.Delete(m.discharged, kept, len(m.discharged))
 	}
 	return tx.Changes()
+}
+
+// tidy makes the write that they have waited for in vain, and takes them off the overdue.
+func (m *markedKeys) tidy() {
+	p, name := m.lead.peer, m.discharged[len(m.discharged)-1]
+	p.Submit(&kv.Request{Op: deleteHidden(name), Pass: kv.Pass{Early: true}, Finish: func(kv.Outcome, quorum.NodeID) {}})
+	m.overdue = slices.DeleteFunc(m.overdue, func(e table.Entry) bool {
+		_, stored := p.Keys.Get(e.Key)
+		return !stored
+	})
+}
+
+// deleteHidden is the kv.Op that deletes the entry of that name.
+type deleteHidden []byte
+
+func (name deleteHidden) Run(tx *kv.Txn) {
+	tx.Urge(kv.Settling)
+	kv.Raw{Txn: tx}.Change(table.Entry{Key: name})
 }
 
 // hidesBy reports whether a part that was prepared by a seq is still there. Its request may have been answered,
@@ -147,6 +166,9 @@ func (m *markedKeys) tick() mono.Time {
 		m.overdue = m.parts.review(l, patienceWithMarks(p.env), m.overdue)
 		m.overdue = m.commits.review(l, patienceWithMarks(p.env), m.overdue)
 		m.overdue = m.remnants.review(l, patienceWithRemnants, m.overdue)
+		if len(m.overdue) > 0 && len(m.discharged) > 0 && p.serving(now) && len(p.parked) == 0 {
+			m.tidy()
+		}
 		if len(m.overdue) > 0 {
 			p.env.Notify(p.id, Overdue)
 		}
@@ -159,11 +181,16 @@ func (m *markedKeys) tick() mono.Time {
 	switch {
 	case m.searching:
 		return now
-	case m.isEmpty() && len(m.parts.entries)+len(m.commits.entries)+len(m.remnants.entries) == 0 && p.Keys.Records().Marked == 0 && m.queue.IsOver() && l.tickets.IsEmpty():
-		l.marks = nil
-		return mono.Never
+	case !m.isEmpty() || len(m.parts.entries) > 0 || !m.queue.IsOver() || !l.tickets.IsEmpty():
+		return min(m.reviewAt, m.due(now))
+	case len(m.commits.entries)+len(m.remnants.entries) > 0:
+		// These hold nobody up, and most of a busy cluster's ensembles have nothing else.
+		return max(m.reviewAt, min(m.commits.due, m.remnants.due))
+	case p.Keys.Records().Marked > 0:
+		return m.reviewAt
 	}
-	return min(m.reviewAt, m.due(now))
+	l.marks = nil
+	return mono.Never
 }
 
 func (m *markedKeys) search() {
@@ -174,7 +201,7 @@ func (m *markedKeys) search() {
 		}
 	})
 	for _, list := range []*unsettled{&m.parts, &m.commits, &m.remnants} {
-		list.entries, list.gone = append(found[list], list.entries...), 0
+		list.entries, list.gone, list.due = append(found[list], list.entries...), 0, 0
 	}
 	m.searching = m.cursor != 0
 }
@@ -210,6 +237,8 @@ type unsettled struct {
 	entries []unsettledEntry
 	// gone counts those at the start that are known to have a goneBy.
 	gone int
+	// due is when a review can next find anything to do, unless there is a new entry.
+	due mono.Time
 }
 
 type unsettledEntry struct {
@@ -256,10 +285,15 @@ func (u *unsettled) stuck(p *Peer) (entries []table.Entry) {
 	return entries
 }
 
-// review goes through the whole list, and appends the entries that are overdue.
+// review goes through the whole list, and appends the entries that are overdue. Only a part is looked at before it is due, since that may be renewed.
 func (u *unsettled) review(l *leadership, patience time.Duration, overdue []table.Entry) []table.Entry {
 	env, kept := l.peer.env, u.entries[:0]
+	u.due = mono.Never
 	for _, e := range u.entries {
+		if u != &l.marks.parts && env.Now < e.due {
+			kept, u.due = append(kept, e), min(u.due, e.due)
+			continue
+		}
 		switch stored, gone := e.look(l.peer); {
 		case gone && e.goneBy <= l.committed:
 			continue
@@ -272,7 +306,7 @@ func (u *unsettled) review(l *leadership, patience time.Duration, overdue []tabl
 			overdue = append(overdue, stored)
 			e.due, e.asked = env.Now.Add(reviewEvery<<min(e.asked+1, 3)), e.asked+1
 		}
-		kept = append(kept, e)
+		kept, u.due = append(kept, e), min(u.due, e.due)
 	}
 	u.entries, u.gone = kept, 0
 	return overdue

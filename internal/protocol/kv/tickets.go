@@ -27,6 +27,8 @@ type Tickets struct {
 	// A coordinator has at most one ticket, and so has a key. Every ticket in locks is in byRequest too.
 	byRequest map[uint64]*ticket
 	locks     map[string]*ticket
+	// crowded is set if the maps have had many since they were made.
+	crowded bool
 	// lastRefusal is the last write that has saved one.
 	lastRefusal table.Seq
 }
@@ -316,13 +318,15 @@ func (ts *Tickets) count(bytes int64) {
 
 // Review drops the tickets that are over, and those whose coordinators have not been heard from for so long.
 func (ts *Tickets) Review(now mono.Time, patience time.Duration, committed table.Seq) {
+	had := len(ts.byRequest)
 	for _, t := range ts.byRequest {
 		if t.isOver(committed) || t.spentAt == 0 && t.hasLapsed(now, patience, committed) {
 			ts.drop(t)
 		}
 	}
-	if ts.IsEmpty() {
-		ts.byRequest, ts.locks = nil, nil // A map never shrinks.
+	const few = 8
+	if ts.crowded = ts.crowded || had > few; ts.crowded && ts.IsEmpty() {
+		ts.byRequest, ts.locks, ts.crowded = nil, nil, false // A map never shrinks.
 	}
 }
 

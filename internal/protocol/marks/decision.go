@@ -69,6 +69,15 @@ func (d Decisions) Forget(id []byte, generation uint32) {
 	}
 }
 
+// Discharge is Forget, but leaves the delete to one of the leader's later writes.
+func (d Decisions) Discharge(id []byte, generation uint32) {
+	if generation < d.Basis().Generation {
+		d.Forget(id, generation)
+	} else if e, _ := d.Basis().Keys.Get(table.HiddenName(table.CommitForm, id)); e.Form() == table.CommitForm {
+		d.DeleteLater(e.Key)
+	}
+}
+
 // noteClosing makes a part Closing if its intent entitles the request to room for its reply. The request's home cannot tell
 // the end of a hold from another delete, so this is where a client that has spent its share is held to the former.
 func (ps Parts) noteClosing(base, intent *table.Entry) {

@@ -93,8 +93,8 @@ func isTooLate(home kv.Home, request []byte, d *basket.Decision, openedAt elapse
 	return openedAt>>d.PeriodBits != home.Elapsed()>>d.PeriodBits && home.OverlapsRefusal() && home.IsWatched(request)
 }
 
-// Forget deletes a commit.
-func Forget(tx *kv.Txn, a basket.Attempt) { marks.DecisionsOf(tx).Forget(a.ID[:], a.Generation) }
+// Forget has a commit deleted.
+func Forget(tx *kv.Txn, a basket.Attempt) { marks.DecisionsOf(tx).Discharge(a.ID[:], a.Generation) }
 
 // Position returns the last write that has taken effect. Any later one has not been acknowledged or read yet.
 func Position(tx *kv.Txn) uint64 { return uint64(marks.PartsOf(tx).Basis().Committed) }

@@ -5,6 +5,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/marks"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // This file answers the steps of a basket.Coordinator that have clauses. A check or a look may wait at its leader, with a
@@ -63,12 +64,27 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 		b.ShowNothing()
 		return vote
 	}
-	vote.Closes, vote.Watched = tx.Urgency() == kv.Closing, len(vote.Versions) > 0 && parts.Basis().Audience != nil
+	vote.Closes, vote.Watched = tx.Urgency() == kv.Closing, len(vote.Versions) > 0 && isWatched(parts.Basis(), clauses)
 	for i := range tx.Changes() {
 		vote.Copied += len(tx.Changes()[i].Value)
 	}
 	vote.Spare = int64(tx.SettleUp(p.Credit))
 	return vote
+}
+
+// isWatched reports whether a subscriber may follow any key of some clauses, or the pool of one.
+func isWatched(b *kv.Basis, clauses []basket.Clause) bool {
+	for i := 0; i < len(clauses) && b.Audience != nil; i++ {
+		c := &clauses[i]
+		if b.Audience.Watches(c.Key) || c.Verb == basket.Take && b.Audience.Watches(c.Pool) {
+			return true
+		}
+		stored, _ := b.Keys.Get(c.Key)
+		if claim := table.ReadClaim(stored.Unmarked()); claim.Amount != 0 && b.Audience.Watches(claim.Pool) {
+			return true
+		}
+	}
+	return false
 }
 
 // Look reads the keys of some clauses, with their stamps.

@@ -140,7 +140,7 @@ var All = []*Spec{
 	{basket.DecideCommand, 3, writes, oneKey, decide},
 	{basket.ApplyCommand, 3, writes, oneKey, apply},
 	{basket.ReleaseCommand, 3, writes, oneKey, release},
-	{basket.ForgetCommand, 3, writes, oneKey, atHome(participant.Forget)},
+	{basket.ForgetCommand, 3, reads, oneKey, atHome(participant.Forget)},
 
 	{"ping", -1, reads, Keys{}, ping},
 	{"echo", 2, reads, Keys{}, ping},

@@ -42,6 +42,9 @@ func (l *leader) commit(run func(*kv.Txn)) *kv.Txn {
 	if l.Queue.Note(tx); tx.Blocked() {
 		return tx
 	}
+	if name := (kv.Raw{Txn: tx}).Leftover(); name != nil {
+		kv.Raw{Txn: tx}.Change(table.Entry{Key: name})
+	}
 	if len(tx.Changes()) > 0 {
 		l.apply(tx.Changes())
 	}

@@ -416,6 +416,7 @@ func TestRequestsAcrossSlotsTakeEffectWholeAtTheirDecisions(t *testing.T) {
 				return len(s.steps) == 0
 			})
 		}
+		m.lapseTickets()
 		m.settle()
 		if m.compareAll(m.leader); m.Keys.ClientKeys() != m.restored().Keys.ClientKeys() {
 			t.Fatal("a restore changes the number of keys")

@@ -130,6 +130,9 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 	if writes && (c.server.plenty.hintFor(body).ExpectsSuccess() || l.streak.sparesTrial(body)) {
 		return false, nil
 	}
+	if call, isCall := body.(*command.Call); isCall && call.Spec.NeedsItsLeader() {
+		return false, nil
+	}
 	c.setOperation(body, writes)
 	c.op.toll = tollFor(body, &c.call)
 	// It must not overtake a request for the same keys, so then it is run only to learn its cost.

@@ -80,13 +80,15 @@ var sequenceBugs = []mutant{
 	{"refusal-before-a-release", "a take is refused while an earlier release is under way",
 		[]edit{{"protocol/admission", "ahead = others.nearest(isRelease)", "ahead = nil"}}},
 	{"stale-refusal", "a basket is refused by a check from before an earlier one passed that",
-		[]edit{{"protocol/admission", "later.least = found, min", "later.least = unknown, min"}}},
+		[]edit{{"protocol/admission", "= later.mayPass || enough,", "= later.mayPass,"}}},
 	{"refusal-from-before-a-release", "a take is refused by a check from before an earlier release",
-		[]edit{{"protocol/admission", "later.expected = passes", "later.expected = unknown"}}},
+		[]edit{{"protocol/admission", "later.mayPass, later.left = true,", "later.mayPass, later.left = false,"}}},
+	{"take-forgets-a-release", "a take is refused by a check from before a release, since an earlier take has found nothing left meanwhile",
+		[]edit{{"protocol/admission", "= later.mayPass || enough,", "= enough,"}}},
 	{"passed-basket-is-refused", "a basket is refused by a check that a later one has passed",
 		[]edit{{"protocol/admission", "earlier.passed = true;", "earlier.passed = false;"}}},
 	{"release-passes-takes", "a take gets what a later release gives back, though few are waiting",
-		[]edit{{"protocol/admission", "crowd > Crowd {", "crowd > 1 {"}}},
+		[]edit{{"protocol/admission", "isUnsettledTake) <= Crowd {", "isUnsettledTake) <= 1 {"}}},
 }
 
 // The gateway's check that a write's caller is still there.

@@ -186,7 +186,9 @@ func (g *gateway) mayStart(c *convoy) bool {
 		return true
 	}
 	p.Wake = func(answered mono.Time) { g.resume(c, answered.Sub(g.instant(0))) }
-	return p.Start()
+	starts, wakes := p.Start()
+	wakes.Run(0)
+	return starts
 }
 
 func (g *gateway) vacate(c *convoy, p *admission.Place) {

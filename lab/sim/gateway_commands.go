@@ -40,6 +40,7 @@ var pipedCommands = [][5]string{
 	{"exists Apool", "Apool"},
 	{"pool.take Apool AN 1", "", "Apool AN"},
 	{"mget AK BL", "AK BL"},
+	{"del Aclaim BL", "", "Aclaim BL", "", "Apool"},
 	{"mset AK N BL N", "", "AK BL"},
 	{"cas.do AN ifver AK 0 set BL N", "AK", "AN BL"},
 	{"cas.do AN take Bpool BN.claim 1", "", "AN BN.claim", "Bpool"},

@@ -61,7 +61,7 @@ func runPipeline(seed uint64, trace io.Writer) Result {
 		p.found()
 		p.settle()
 		p.caller = &caller{w: p.world, pass: replaying}
-		before := []string{"SET {show}state " + pick(p.rand, "open", "open", "open", "shut"), fmt.Sprint("POOL.SET {show}pool ", pick(p.rand, 0, 3, 10, 25, 1000))}
+		before := []string{"SET {show}state " + pick(p.rand, "open", "open", "open", "shut"), fmt.Sprint("POOL.SET {show}pool ", pick(p.rand, 0, 3, 3, 10, 25, 1000))}
 		for _, line := range before {
 			p.exchange(line)
 		}
@@ -93,9 +93,9 @@ func (p *pipeline) planFaults() {
 // planOrders keeps the takes within a Crowd if anything is released.
 func (p *pipeline) planOrders() {
 	releases, singles, guarded := p.chance(0.5), p.chance(0.3), p.chance(0.6)
-	seats, gap, length := pick(p.rand, 8, 60, 10000), pick(p.rand, 0, p.latency, p.roundTrips(1)/4), admission.Crowd
-	if !releases {
-		length *= 2
+	seats, gap, length := pick(p.rand, 8, 60, 10000), pick(p.rand, 0, p.latency, p.roundTrips(1)/4), 4*admission.Crowd
+	if releases {
+		length = 2 * admission.Crowd
 	}
 	var due time.Duration
 	var holds [][]string
@@ -109,7 +109,7 @@ func (p *pipeline) planOrders() {
 			if p.rival == nil && p.chance(0.3) {
 				line = pick(p.rand, "SET {show}state open", "SET {show}state shut", "POOL.SET {show}pool 30")
 			}
-		case releases && len(holds) > 0 && p.chance(0.3):
+		case releases && len(holds) > 0 && (p.chance(0.4) || len(holds) == admission.Crowd):
 			h := pick(p.rand, holds...)
 			line = fmt.Sprintf("CAS.DO request%d IFEQ %s %s DEL %[2]s DEL %[4]s DEL %s", i, h[0], h[1], h[2], h[3])
 		default:
@@ -161,15 +161,21 @@ func (o *pipedOrder) resume() {
 		o.ask(true)
 	case o.request == nil && slices.ContainsFunc(o.orders[:slices.Index(o.orders, o)], isAheadInLine):
 		o.after(o.latency, o.resume)
-	case !o.place.Start():
+	case !o.start():
 	case o.request == nil:
 		o.caller.do(o.words, timeout, o.ended)
 	default:
 		request, several, _ := basket.ParseAny(o.args())
-		request.Stepwise, o.verdict = o.request.Stepwise, admission.Send
+		request.Stepwise, request.Behind, o.verdict = o.request.Stepwise, o.place.Behind(), admission.Send
 		o.caller.conduct(request, several, o, timeout, o.ended)
 		o.after(o.upTo(o.roundTrips(8)), o.HeldUp)
 	}
+}
+
+func (o *pipedOrder) start() bool {
+	starts, wakes := o.place.Start()
+	wakes.Run(0)
+	return starts
 }
 
 // Admit implements client.Usher. It is at times late, as a gateway's goroutine may be.

@@ -14,11 +14,12 @@ import (
 //     found or left things otherwise, the basket begins again.
 //  4. If a later one has committed, a basket is not refused by a check or a pool that they share. It ends unapplied. That takes a
 //     slow basket, and somebody else's write at that moment. It also does if its decision is turned down, and another would be out of order.
-//  5. A release starts when the earlier takes of its slot are settled, unless they are more than Crowd.
+//  5. A release starts when the earlier takes of its slot are settled, or else in a burst.
 
-// Crowd is how many unsettled takes a release waits for. Each release at a sold-out pool takes several commits if all
-// go in order, so a longer queue would only grow. Beyond it, the units go to the earliest takes that are waiting.
-const Crowd = 32
+// Crowd is how many unsettled takes a slot may have before its releases go in bursts. At a sold-out pool, each release and the take
+// that it serves need several commits, so in strict order a longer queue would only grow. In a burst, all the releases that
+// are waiting go with the first, and their units go to the earliest takes.
+const Crowd = 16
 
 // Verdict is what a basket must do about the steps that it has asked to send.
 type Verdict uint8
@@ -66,14 +67,14 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 	}
 	p.phase = running
 	for st, others := range p.stakes {
-		if left, tried := st.leftAfter(o); tried && !isRepeat {
+		if left, tried := st.leftAfter(o); tried && !isRepeat && !st.isOutdated(o) {
 			st.noteLeft(left, o.Intent, others)
 		}
 	}
 	var verdict Verdict
 	switch o.Intent {
 	case basket.Marking:
-		verdict = p.askToMark()
+		verdict = p.askToMark(o)
 	case basket.Committing:
 		verdict = p.askToCommit(o)
 	default:
@@ -90,19 +91,28 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 	return verdict, p.changed()
 }
 
-func (p *Place) askToMark() Verdict {
+// askToMark never has a basket wait that has been held up. It may have places in the slots' queues, with an earlier one behind it.
+func (p *Place) askToMark(o basket.Outlook) Verdict {
 	for st, others := range p.stakes {
-		// One that has yielded may have places in the slots' queues, where an earlier one could be behind it.
-		if st.isShared() && !p.yields && p.sleepsOn(others.nearest(st.marksAfter)) {
+		if st.isShared() && !o.HeldUp && !p.yields && p.sleepsOn(others.nearest(st.marksAfter)) {
 			return Wait
 		}
 	}
 	for st, others := range p.stakes {
-		if st.wouldDeprive(others) {
+		switch deprives := st.wouldDeprive(others, 0); {
+		case st.isOutdated(o), deprives && o.HeldUp:
 			return Restart
+		case deprives:
+			others.lane.park(p)
+			return Wait
 		}
 	}
 	return Send
+}
+
+// isOutdated reports whether a take has most likely been checked before an earlier one took the last units.
+func (st *stake) isOutdated(o basket.Outlook) bool {
+	return st.role == takes && st.mayFail && o.Intent == basket.Marking && !o.HeldUp
 }
 
 func (st *stake) isShared() bool { return st.role == checks || st.role == takes }
@@ -125,7 +135,7 @@ func (p *Place) askToRefuse(o basket.Outlook) Verdict {
 		switch found := st.outcome(o); {
 		case found == fails && st.passed:
 			return GiveUp
-		case st.expected == passes && int(st.clause) == o.Failed, st.expected == fails && int(st.clause) < o.Failed:
+		case st.mayPass && int(st.clause) == o.Failed, st.mayFail && int(st.clause) < o.Failed:
 			return Restart
 		}
 	}
@@ -178,9 +188,8 @@ func (p *Place) settle(o basket.Outlook) {
 func (st *stake) tellLater(others neighbours, found outcome, left int64) {
 	for i := range others.later {
 		if later := &others.later[i]; later.overlaps(st) {
-			if later.expected, later.least = found, min(later.least, left); left < later.amount {
-				later.expected = fails
-			}
+			enough := found == passes && left >= later.amount
+			later.mayPass, later.mayFail, later.least = later.mayPass || enough, !enough, min(later.least, left)
 		}
 	}
 }
@@ -209,7 +218,8 @@ func (st *stake) heedsReleases() bool { return st.role == takes || st.role == re
 func (st *stake) tellOfRelease(others neighbours) {
 	for i := 0; st.role == releases && st.place.phase != refusing && i < len(others.later); i++ {
 		if later := &others.later[i]; later.heedsReleases() {
-			later.expected = passes
+			// How much it has given back is a guess, which the first check corrects.
+			later.mayPass, later.left = true, max(later.left, later.left+later.amount)
 		}
 	}
 }
@@ -265,28 +275,53 @@ func (st *stake) needed(others neighbours) (sum int64) {
 	return sum
 }
 
-// wouldDeprive reports whether a take seems to find enough, and to leave too little for the earlier ones.
-func (st *stake) wouldDeprive(others neighbours) bool {
-	return st.role == takes && st.left >= st.amount && st.left-st.amount < st.needed(others)
+// rivalsAhead is zero unless a take expects to wait at its pool's leader.
+func (st *stake) rivalsAhead(others neighbours) uint64 {
+	if st.role != takes || st.left >= st.amount {
+		return 0
+	}
+	return uint64(count(others.earlier, st.isUnsettledRival))
 }
 
-// awaitedAtPools returns a place for which a take or a release must wait before it starts, or nil. A take does so only to save work.
-func (st *stake) awaitedAtPools(others neighbours) (ahead *Place) {
-	switch {
-	case st.wouldDeprive(others):
-		return others.nearest(st.isUnsettledRival)
-	case st.role == takes && st.left < st.amount:
-		return others.nearest(isRelease)
-	case st.role != releases:
-		return nil
-	}
-	crowd := 0
-	for i := range others.earlier {
-		if earlier := &others.earlier[i]; earlier.role == takes && !earlier.place.isSettled() {
-			if ahead, crowd = earlier.place, crowd+1; crowd > Crowd {
-				return nil
-			}
+func count(stakes []stake, matches func(*stake) bool) (n int) {
+	for i := range stakes {
+		if matches(&stakes[i]) {
+			n++
 		}
 	}
-	return ahead
+	return n
+}
+
+// standIns is how many more takes start than a pool has units for, since some are refused for their other clauses.
+const standIns = 4
+
+// wouldDeprive reports whether a take seems to find enough, and to leave too little for all but some of the earlier ones.
+func (st *stake) wouldDeprive(others neighbours, but int64) bool {
+	return st.role == takes && st.left >= st.amount && st.left-st.amount < st.needed(others)-but*st.amount
+}
+
+func isUnsettledTake(st *stake) bool { return st.role == takes && !st.place.isSettled() }
+
+// awaitedAtPools returns a place for which a take or a release must wait before it starts, or nil. A take does so only to save work.
+func (st *stake) awaitedAtPools(others neighbours) *Place {
+	switch {
+	case st.role == takes && st.left < st.amount:
+		return others.nearest(isRelease)
+	case st.role == releases && !st.inBurst:
+		return others.nearest(isUnsettledTake)
+	}
+	return nil
+}
+
+// beginBurst is for a stake that starts.
+func (st *stake) beginBurst(others neighbours, wakes Wakes) Wakes {
+	if st.role != releases || st.inBurst || count(others.later, isUnsettledTake) <= Crowd {
+		return wakes
+	}
+	for i := range others.later {
+		if later := &others.later[i]; isRelease(later) && later.place.phase == unstarted {
+			later.inBurst, wakes = true, later.place.rouse(wakes)
+		}
+	}
+	return wakes
 }

@@ -25,6 +25,8 @@ type Sequence struct {
 type lane struct {
 	slot   uint16
 	stakes []stake
+	// parked are waiting for any change among the takes, since the units that they would find are for earlier ones.
+	parked []*Place
 }
 
 // Place is a command's stay in a Sequence. It must not move meanwhile.
@@ -42,8 +44,11 @@ type Place struct {
 	yields bool
 	// relied is set if later baskets rely on how it has been settled, so that it must not end otherwise.
 	relied bool
-	// sleepers are waiting for it to change.
+	// behind counts the earlier takes from its busiest pool that were unsettled when it started.
+	behind uint64
+	// sleepers are waiting for it to change. It can be among those of the place that is ahead, and of no other.
 	sleepers []*Place
+	ahead    *Place
 }
 
 type phase uint8
@@ -127,7 +132,7 @@ func (p *Place) stakes(yield func(*stake, neighbours) bool) {
 	for _, l := range p.lanes {
 		from, to := l.find(p)
 		for i := from; i < to; i++ {
-			if !yield(&l.stakes[i], neighbours{l.stakes[:from], l.stakes[from:to], l.stakes[to:]}) {
+			if !yield(&l.stakes[i], neighbours{l, l.stakes[:from], l.stakes[from:to], l.stakes[to:]}) {
 				return
 			}
 		}
@@ -135,7 +140,10 @@ func (p *Place) stakes(yield func(*stake, neighbours) bool) {
 }
 
 // neighbours is the stakes of a lane, as one of its places sees them.
-type neighbours struct{ earlier, own, later []stake }
+type neighbours struct {
+	lane                *lane
+	earlier, own, later []stake
+}
 
 // nearest returns the place of the last earlier stake that matches, or nil. Waiting for that one wakes few commands at a time.
 func (n neighbours) nearest(matches func(*stake) bool) *Place {
@@ -150,43 +158,71 @@ func (n neighbours) nearest(matches func(*stake) bool) *Place {
 // obstacle returns an earlier place that keeps a command from starting, or nil.
 func (p *Place) obstacle() *Place {
 	for st, others := range p.stakes {
-		if ahead := others.nearest(st.conflictsWith); ahead != nil {
-			return ahead
-		}
-		if ahead := st.awaitedAtPools(others); ahead != nil {
+		if ahead := cmp.Or(others.nearest(st.conflictsWith), st.awaitedAtPools(others)); ahead != nil {
 			return ahead
 		}
 	}
 	return nil
 }
 
-// MayStart reports whether a command may be sent, or be sent again.
+// MayStart reports whether a command of one slot may be sent, or be sent again.
 func (p *Place) MayStart() bool { return p.obstacle() == nil }
 
-// Start is MayStart for a command that is to be woken if not.
-func (p *Place) Start() bool {
+// Start reports that of any command. If not, the command is woken later.
+func (p *Place) Start() (starts bool, _ Wakes) {
 	if p.sleepsOn(p.obstacle()) {
-		return false
+		return false, nil
 	}
-	p.phase = running
-	for st := range p.stakes {
-		st.expected, st.least = unknown, unknownLeft
+	for st, others := range p.stakes {
+		if st.wouldDeprive(others, standIns) {
+			others.lane.park(p)
+			return false, nil
+		}
 	}
-	return true
+	p.phase, p.behind = running, 0
+	var wakes Wakes
+	for st, others := range p.stakes {
+		st.mayPass, st.mayFail, st.least = false, false, unknownLeft
+		p.behind, wakes = max(p.behind, st.rivalsAhead(others)), st.beginBurst(others, wakes)
+	}
+	return true, wakes
 }
 
+// Behind is for the Request of a basket that has just started.
+func (p *Place) Behind() uint64 { return p.behind }
+
+func (l *lane) park(p *Place) { l.parked = append(l.parked, p) }
+
 func (p *Place) sleepsOn(ahead *Place) bool {
-	if ahead != nil {
+	if p.ahead = ahead; ahead != nil {
 		ahead.sleepers = append(ahead.sleepers, p)
 	}
 	return ahead != nil
 }
 
+// rouse ends a place's sleep, if any.
+func (p *Place) rouse(wakes Wakes) Wakes {
+	if p.ahead == nil {
+		return wakes
+	}
+	at := slices.Index(p.ahead.sleepers, p)
+	if at >= 0 {
+		p.ahead.sleepers, wakes = slices.Delete(p.ahead.sleepers, at, at+1), append(wakes, p)
+	}
+	return wakes
+}
+
 // IsAwaited reports whether a later command is waiting for this one.
-func (p *Place) IsAwaited() bool { return len(p.sleepers) > 0 }
+func (p *Place) IsAwaited() bool {
+	return len(p.sleepers) > 0 || slices.ContainsFunc(p.lanes, func(l *lane) bool { return len(l.parked) > 0 })
+}
 
 func (p *Place) changed() (wakes Wakes) {
 	wakes, p.sleepers = p.sleepers, nil
+	for _, l := range p.lanes {
+		wakes, l.parked = append(wakes, l.parked...), nil
+	}
+	slices.SortFunc(wakes, func(a, b *Place) int { return cmp.Compare(a.number, b.number) })
 	return wakes
 }
 
@@ -195,6 +231,8 @@ func (s *Sequence) Leave(p *Place) Wakes {
 	for st, others := range p.stakes {
 		st.tellOfRelease(others)
 	}
+	wakes := p.changed()
+	p.ahead = nil
 	for _, l := range p.lanes {
 		from, to := l.find(p)
 		if l.stakes = slices.Delete(l.stakes, from, to); len(l.stakes) == 0 {
@@ -204,5 +242,5 @@ func (s *Sequence) Leave(p *Place) Wakes {
 	if p.lanes = nil; len(s.lanes) == 0 {
 		s.lanes = nil
 	}
-	return p.changed()
+	return wakes
 }

@@ -22,10 +22,12 @@ type stake struct {
 	// clause counts from 1, and is zero for any other key.
 	clause int32
 	role   role
-	// expected is how the clause should fare, to judge by an earlier basket that has been settled since this one started.
-	expected outcome
+	// mayPass and mayFail say how the clause might fare now, to judge by the earlier commands that have been settled since this one started.
+	mayPass, mayFail bool
 	// passed is set once a later basket with the same check or pool has been let commit.
 	passed bool
+	// inBurst is set for a release that goes along with an earlier one.
+	inBurst bool
 }
 
 type role uint8

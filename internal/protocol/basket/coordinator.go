@@ -277,7 +277,8 @@ func (c *Coordinator) poll(s Step) {
 	if s.Waits {
 		queuing = Stay
 	}
-	p.queued, c.askedAt, s.Bytes = queuing == Stay, c.now+s.After, p.bytes
+	// A prepare that is never sent leaves its place as it was.
+	p.queued, c.askedAt, s.Bytes = queuing == Stay || p.queued && s.Writes, c.now+s.After, p.bytes
 	b := Ballot{Part: c.nameOf(s.part), Terms: c.request.Terms, Age: c.askedAt, Queuing: queuing, Rank: c.rank}
 	if s.command == PrepareCommand {
 		b.Slots, b.Credit = make([]uint64, 0, 8), c.credit

@@ -134,6 +134,8 @@ type Request struct {
 	LastLoss uint32
 	// Stepwise is set if its sender must see an Outlook before the request is committed or refused.
 	Stepwise bool
+	// Behind is how many of its sender's requests should be ahead of it, if they all come to wait together.
+	Behind uint64
 }
 
 var (

@@ -12,8 +12,10 @@ import (
 // start reports whether a command may be sent. If not, its place is woken later.
 func (c *caller) start(p *admission.Place) bool {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	return p.Start()
+	starts, wakes := p.Start()
+	c.mu.Unlock()
+	wakes.Run(0)
+	return starts
 }
 
 // mayStart only asks. The place may be nil.

@@ -72,7 +72,7 @@ func (s *span) start() {
 	if !c.start(&s.place) {
 		return
 	}
-	s.started, s.verdict = time.Now(), admission.Send
+	s.started, s.verdict, s.request.Behind = time.Now(), admission.Send, s.place.Behind()
 	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
 	s.call.Timeout = deadline.Sub(s.started)
 	switch {

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/protocol/basket"
+)
+
+// These corners are too rare for the seeds that TestPipelines usually plays.
+
+type scriptedSequence struct {
+	admission.Sequence
+	takes int
+}
+
+type scriptedPlace struct{ *admission.Place }
+
+func (s *scriptedSequence) joining(t *testing.T, line string) scriptedPlace {
+	t.Helper()
+	r, err := basket.Parse(bytes.Fields([]byte(line)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := new(admission.Place)
+	s.JoinSpan(p, r)
+	return scriptedPlace{p}
+}
+
+// takers returns some that have started. Each takes one unit in its first clause.
+func (s *scriptedSequence) takers(t *testing.T, n int) (all []scriptedPlace) {
+	for range n {
+		s.takes++
+		p := s.joining(t, fmt.Sprintf("CAS.DO request%d TAKE {p} {p}%[1]d 1", s.takes))
+		p.Start()
+		all = append(all, p)
+	}
+	return all
+}
+
+func (p scriptedPlace) expect(t *testing.T, want admission.Verdict, intent basket.Intent, left int64) {
+	t.Helper()
+	o := basket.Outlook{Intent: intent, Takes: []basket.TriedTake{{Clause: 1, Left: left}}}
+	if intent == basket.Refusing {
+		o.Failed = 1
+	}
+	if got, _ := p.Ask(o, false); got != want {
+		t.Fatalf("a basket gets verdict %d on %+v, want %d", got, o, want)
+	}
+}
+
+func TestATakeGivesWayIfAnEarlierOneHasMarkedAfterIt(t *testing.T) {
+	p := new(scriptedSequence).takers(t, 3)
+	p[0].expect(t, admission.Send, basket.Committing, 0)
+	p[2].expect(t, admission.Restart, basket.Committing, 1)
+}
+
+func TestABasketWhoseUnitsHaveGoneToALaterOneDoesNotTryAgain(t *testing.T) {
+	for left, want := range []admission.Verdict{admission.GiveUp, admission.Send} {
+		p := new(scriptedSequence).takers(t, 2)
+		p[0].expect(t, admission.Send, basket.Committing, int64(left))
+		p[1].expect(t, admission.Send, basket.Committing, int64(left))
+		p[0].expect(t, want, basket.Marking, 0)
+	}
+}
+
+func TestARefusalFromBeforeAReleaseIsCheckedAgainWhateverWasTakenSince(t *testing.T) {
+	s := new(scriptedSequence)
+	release := s.joining(t, "CAS.DO release DEL {p}old")
+	p := s.takers(t, 2)
+	s.Leave(release.Place)
+	p[0].expect(t, admission.Send, basket.Committing, 0)
+	p[1].expect(t, admission.Restart, basket.Refusing, basket.TooFew)
+}
+
+func TestReleasesGoInABurstOnlyAmongACrowdOfTakes(t *testing.T) {
+	for _, takes := range []int{admission.Crowd, admission.Crowd + 1} {
+		s := new(scriptedSequence)
+		first := s.joining(t, "CAS.DO first DEL {p}a")
+		s.takers(t, takes)
+		second := s.joining(t, "CAS.DO second DEL {p}b")
+		if starts, _ := second.Start(); starts {
+			t.Fatal("a release starts before the takes ahead of it")
+		}
+		_, wakes := first.Start()
+		if starts, _ := second.Start(); starts != (takes > admission.Crowd) || starts != slices.Contains(wakes, second.Place) {
+			t.Errorf("behind %d takes, it is %t that the second release starts, and %d are woken", takes, starts, len(wakes))
+		}
+	}
+}

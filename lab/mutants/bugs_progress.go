@@ -48,7 +48,7 @@ var progressBugs = []mutant{
 	{"congested-node-awaited", "neighbours wait for a handover whose messages are in a long queue",
 		[]edit{{"protocol/core", "handovers+period)", "handovers+8*period)"}}},
 	{"leads-while-repaired", "a node is given its leaderships back while it is busy with repairs",
-		[]edit{{"protocol/ensemble", "until := h.catchesUpUntil(heir); env.Now < until", "until := h.catchesUpUntil(heir); false"}}},
+		[]edit{{"protocol/core", "env.Now < at || s.repairing.Has(heir)", "env.Now < at"}}},
 	{"thin-link-returns", "a slow node is tested with probes that a thin link can carry",
 		[]edit{{"protocol/core", "testBytes = 64 << 10", "testBytes = 1"}}},
 	{"return-untested", "a node that is set aside returns although its tests fail",

@@ -124,6 +124,8 @@ func fulfils(rec, wish meta.Record) bool {
 		want.Awaited = rec.Awaited
 		want.Aside = rec.Aside
 		want.Displaced = rec.Displaced
+		want.Gathers = want.Gathers && rec.Gathers
+		want.Room = rec.Room
 		want.Versions = rec.Versions
 		if rec.State >= meta.Lost {
 			// A drain or a removal outlives the loss of its node, and a removal ends when it is done.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/root"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
@@ -15,7 +16,10 @@ import (
 func onPatientStage(t *testing.T, play func(*story)) {
 	p := calm(3, 1)
 	p.lease = 5 * time.Second
-	onStageWith(t, p, 2, func(s *story, _ []*node) { play(s) })
+	onStageWith(t, p, 2, func(s *story, cast []*node) {
+		s.order(root.Prefer(cast[0].name, 0)) // However busy the script makes it, the leader stays.
+		play(s)
+	})
 }
 
 func TestNoChainOfNewPoolsOrEndingTimersHoldsAWatcherBack(t *testing.T) {

@@ -111,6 +111,7 @@ type hosted struct {
 	ensemble.Peer
 
 	reporting
+	gauging
 	// proofChanges counts the times that it has become proven or unproven.
 	proofChanges uint32
 	// listedStuck is set while it is in monitor.stuck.
@@ -142,6 +143,7 @@ type Core struct {
 	witness
 	Cuts    Cuts
 	monitor monitor
+	steward steward
 	term    *term
 
 	// What other goroutines may read.
@@ -205,6 +207,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.downtimes = root.Downtimes{}
 	c.downtimes.Note(now, state)
 	c.monitor = newMonitor(c, state.Cluster.Lease)
+	c.steward = steward{core: c, measuredAt: now}
 	c.env.SyncTime = c.monitor.syncTime
 	c.wall = wallclock.New(wallclock.Config{Self: cfg.Self, Boot: cfg.Boot, Lease: state.Cluster.Lease, Rand: cfg.Rand, Ask: c.askTime},
 		wallclock.RosterOf(state, image.lost))
@@ -241,6 +244,7 @@ func (c *Core) Tick() {
 	if c.checkHealth() || changed {
 		c.neighboursChanged()
 	}
+	c.steward.tick()
 	for _, l := range c.lanes {
 		l.prompted = false
 		l.tickPeers()
@@ -259,7 +263,7 @@ func (c *Core) Due() mono.Time {
 	if c.pulse.heart.Prompts() || slices.ContainsFunc(c.lanes, (*Lane).Prompts) {
 		return 0
 	}
-	due := min(c.gossip.Due(), c.wall.Due(), c.reportDue, c.Cuts.due)
+	due := min(c.gossip.Due(), c.wall.Due(), c.reportDue, c.Cuts.due, c.steward.due())
 	if c.term != nil {
 		due = min(due, c.term.due)
 	}
@@ -298,6 +302,9 @@ func (c *Core) learn(rec *meta.Ensemble) {
 		h.mu.Lock()
 		h.Learn(rec)
 		h.noteOpening(c.Meta())
+		if h.Leads() && rec.Preferred != c.cfg.Self {
+			c.steward.lookSoon()
+		}
 		c.release(h, c.env.Now)
 	} else if rec.View.Has(c.cfg.Self) && int(rec.ID)+1 < len(c.peers) {
 		c.hostEmpty(rec.ID)

@@ -54,7 +54,7 @@ func (e *effects) Learned(news []meta.Record) {
 				h.mu.Unlock()
 			}
 			if rec.LeadersIn != leadersIn {
-				c.neighboursChanged()
+				c.steward.lookSoon()
 			}
 		}
 	}

@@ -18,7 +18,9 @@ import (
 type reporter struct {
 	core       *Core
 	unreported []*hosted
-	reportDue  mono.Time
+	// offers is sent only once.
+	offers    []meta.Offer
+	reportDue mono.Time
 	// repeatAt is when everything outstanding is sent again; repeats counts such times in a row.
 	repeatAt mono.Time
 	repeats  int
@@ -48,6 +50,8 @@ func (r *reporter) reportSoon(h *hosted) {
 	r.reportDue = min(r.reportDue, r.core.env.Now.Add(tickGap))
 }
 
+func (r *reporter) offer(o meta.Offer) { r.offers, r.reportDue = append(r.offers, o), 0 }
+
 func (r *reporter) tickReports() {
 	c := r.core
 	env, state := &c.env, c.Meta()
@@ -56,7 +60,8 @@ func (r *reporter) tickReports() {
 		return
 	}
 	r.reportDue = mono.Never
-	report := meta.Report{Leads: r.leadsToReport(repeat)}
+	report := meta.Report{Leads: r.leadsToReport(repeat), Offers: r.offers}
+	r.offers = nil
 	for _, id := range env.Lost {
 		if n := state.Node(id); n != nil && n.State < meta.Lost {
 			report.Lost = append(report.Lost, id)

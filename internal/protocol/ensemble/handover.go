@@ -59,43 +59,18 @@ func (h *handover) tick() mono.Time {
 	if heir == 0 || l.staysForCut() {
 		return due
 	}
-	if until := h.catchesUpUntil(heir); env.Now < until {
-		return until
-	}
-	if !env.Chores.take(env.Now, h.cost(heir)) {
+	if !env.Chores.take(env.Now, 1) {
 		return env.Now
 	}
-	h.heir = heir
-	h.until = env.Now.Add(env.patience())
-	h.finish()
+	h.begin(heir)
 	return h.until
 }
 
-// leisurelyCost slows the handovers that only even out the leaders. Many nodes make those at once,
-// all to the one that has just returned or joined, and at full speed its clients would queue
-// behind the elections.
-const leisurelyCost = 10
-
-// cost returns what a handover costs the throttle.
-func (h *handover) cost(heir quorum.NodeID) int {
-	if h.mustLeave() || heir == h.lead.peer.env.Self {
-		return 1
-	}
-	return leisurelyCost
-}
-
-// longestCatchUp is for how many leases a node that has returned may be too busy with its repairs to be given leaderships.
-const longestCatchUp = 100
-
-// catchesUpUntil returns how long a handover that only evens out the leaders should wait. Repairs stop the whole of the
-// heir's node for milliseconds at a time, which no client notices until it leads.
-func (h *handover) catchesUpUntil(heir quorum.NodeID) mono.Time {
+func (h *handover) begin(heir quorum.NodeID) {
 	env := h.lead.peer.env
-	if h.cost(heir) != leisurelyCost || h.rescuer() != 0 {
-		return 0
-	}
-	period := env.Leases.Period()
-	return min(env.repairee(heir).steppedAt.Add(period), env.Leases.FitSince(heir).Add(longestCatchUp*period))
+	h.heir = heir
+	h.until = env.Now.Add(env.patience())
+	h.finish()
 }
 
 // mustLeave reports whether any heir is better than this leader.
@@ -148,7 +123,7 @@ func (h *handover) doubtedUntil(id quorum.NodeID) mono.Time {
 	return max(l.follower(id).slowUntil, p.turns.RestsUntil(id, p.env.Now))
 }
 
-// chooseHeir returns the peer that should lead instead, or else when to think again.
+// chooseHeir returns the peer that must lead instead, or else when to think again.
 func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
 	l := h.lead
 	p, env := l.peer, l.peer.env
@@ -170,34 +145,7 @@ func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
 	if heir := h.rescuer(); heir != 0 {
 		return heir, 0
 	}
-	if fullUntil != 0 {
-		return 0, fullUntil
-	}
-	heir := h.rightfulHeir()
-	if heir == 0 {
-		return 0, mono.Never
-	}
-	settled := max(env.Leases.FitSince(heir).Add(env.settling()), h.doubtedUntil(heir))
-	if env.Now < settled {
-		return 0, settled
-	}
-	return heir, 0
-}
-
-// rightfulHeir returns a member that is ready, and has a better claim than this leader, or zero. The best
-// claim is to be in the leaders' zone, and the next to be preferred.
-func (h *handover) rightfulHeir() quorum.NodeID {
-	p := h.lead.peer
-	state, self := p.env.Meta(), p.env.Self
-	for id := range p.succession() {
-		if id == self {
-			break
-		}
-		if (id == p.preferred || state.InLeadersZone(id) && !state.InLeadersZone(self)) && h.ready(id) && p.stays(id) {
-			return id
-		}
-	}
-	return 0
+	return 0, cmp.Or(fullUntil, mono.Never)
 }
 
 // bestHeir returns the heir for a leader that must leave, or zero. It takes the member that is

@@ -74,7 +74,7 @@ func TestLoadIsNotSickness(t *testing.T) {
 }
 
 func TestANoteSurvivesTheWire(t *testing.T) {
-	sent := Note{Stamp: Stamp{1, 2, 3}, Figures: Figures{4, 5, 0.25}, Loss: 0.125, Accuses: true, Short: true, Headroom: -6, Sharers: 7}
+	sent := Note{Stamp: Stamp{1, 2, 3}, Figures: Figures{4, 5, 8, 0.25}, Loss: 0.125, Accuses: true, Short: true, Headroom: -6, Sharers: 7}
 	r := codec.NewReader(sent.Append(nil))
 	got := ReadNote(&r)
 	if r.Err() != nil || r.More() || got != sent {

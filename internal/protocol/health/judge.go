@@ -217,6 +217,9 @@ const (
 // Synced takes in how long a sync of this node's disk took.
 func (j *Judge) Synced(took time.Duration) { j.syncs.add(took) }
 
+// SetHeat sets that figure, from the next round on.
+func (j *Judge) SetHeat(heat uint64) { j.own.Heat = heat }
+
 // OwnFigures returns what this node says of itself.
 func (j *Judge) OwnFigures() Figures { return j.own }
 

@@ -37,6 +37,8 @@ type Figures struct {
 	SyncTime time.Duration
 	// Load is how many requests a second it has lately served.
 	Load uint64
+	// Heat is a placement.Heat.
+	Heat uint64
 	// WideLoss is the share of packets that its links lost in its last round, leaving out those that lose far more than most.
 	WideLoss float64
 }
@@ -142,7 +144,7 @@ const accusesFlag, shortFlag, wideLossFlag, repliesFlag, hoardFlag = 1, 2, 4, 8,
 // Append encodes n.
 func (n Note) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendInt(n.Stamp.Append(b), n.SyncTime), n.Load)
-	b = codec.AppendUint(b, int(n.Loss*lossParts))
+	b = codec.AppendUint(codec.AppendUint(b, n.Heat), int(n.Loss*lossParts))
 	b = codec.AppendUint(b, flagIf(n.Accuses, accusesFlag)|flagIf(n.Short, shortFlag)|flagIf(n.WideLoss > 0, wideLossFlag)|flagIf(n.Replies > 0, repliesFlag)|
 		flagIf(n.Hoard.Fill > 0, hoardFlag))
 	if n.Short {
@@ -169,7 +171,7 @@ func flagIf(set bool, flag int) int {
 
 // ReadNote decodes what Note.Append wrote.
 func ReadNote(r *codec.Reader) Note {
-	n := Note{Stamp: ReadStamp(r), Figures: Figures{SyncTime: time.Duration(r.Int()), Load: r.Uint()}}
+	n := Note{Stamp: ReadStamp(r), Figures: Figures{SyncTime: time.Duration(r.Int()), Load: r.Uint(), Heat: r.Uint()}}
 	n.Loss = float64(r.UintUpTo(lossParts)) / lossParts
 	flags := r.UintUpTo(accusesFlag | shortFlag | wideLossFlag | repliesFlag | hoardFlag)
 	n.Accuses, n.Short = flags&accusesFlag != 0, flags&shortFlag != 0

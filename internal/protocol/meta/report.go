@@ -14,6 +14,8 @@ const MaxNodes = 1 << 14
 type Report struct {
 	// Leads lists the ensembles that the node leads and whose records are out of date.
 	Leads []Lead
+	// Offers lists the hot ensembles that it would like others to lead.
+	Offers []Offer
 	// Silent lists the neighbours that it cannot hear and that are not yet recorded as down.
 	Silent quorum.List
 	// Lost lists the nodes that it knows to be gone for good and that are not yet recorded so.
@@ -39,9 +41,16 @@ type Lead struct {
 	Founder quorum.NodeID
 }
 
+// Offer asks for another preferred leader, unless the ensemble's record has changed since revision Seen.
+type Offer struct {
+	Ensemble quorum.EnsembleID
+	Seen     Revision
+	To       quorum.NodeID
+}
+
 // Empty reports whether there is nothing to record.
 func (r Report) Empty() bool {
-	return len(r.Leads)+len(r.Silent)+len(r.Lost) == 0 && !r.RoomChanged && !r.AsideChanged && r.Versions == compat.Standing{}
+	return len(r.Leads)+len(r.Offers)+len(r.Silent)+len(r.Lost) == 0 && !r.RoomChanged && !r.AsideChanged && r.Versions == compat.Standing{}
 }
 
 // Append encodes r.
@@ -53,16 +62,23 @@ func (r Report) Append(b []byte) []byte {
 		b = codec.AppendUint(l.Epoch.Append(codec.AppendInt(b, l.Ensemble)), l.Installed)
 		b = codec.AppendFixed(codec.AppendUint(b, l.Stalled), l.Founder)
 	}
+	b = codec.AppendUint(b, len(r.Offers))
+	for _, o := range r.Offers {
+		b = codec.AppendFixed(codec.AppendUint(codec.AppendInt(b, o.Ensemble), o.Seen), o.To)
+	}
 	return b
 }
 
 // ReadReport decodes what Report.Append wrote.
 func ReadReport(r *codec.Reader) Report {
-	const smallestLead = 20
+	const smallestLead, smallestOffer = 20, 10
 	rep := Report{RoomChanged: r.Bool(), Overfull: r.Bool(), AsideChanged: r.Bool(), Aside: r.Bool(),
 		Versions: compat.ReadStanding(r), Silent: quorum.ReadList(r, MaxNodes), Lost: quorum.ReadList(r, MaxNodes)}
 	for range r.Count(smallestLead) {
 		rep.Leads = append(rep.Leads, Lead{ReadEnsembleID(r), quorum.ReadEpoch(r), quorum.Version(r.Uint()), quorum.Version(r.Uint()), quorum.NodeID(r.Fixed())})
+	}
+	for range r.Count(smallestOffer) {
+		rep.Offers = append(rep.Offers, Offer{ReadEnsembleID(r), Revision(r.Uint()), quorum.NodeID(r.Fixed())})
 	}
 	return rep
 }

@@ -265,7 +265,7 @@ func await(s *meta.State, ids quorum.List) (records []meta.Record) {
 }
 
 // Prefer makes a node the preferred leader of count ensembles, or of all that it is a
-// member of if that is fewer. The next rebalance or change of members evens leaders out again.
+// member of if that is fewer. It keeps them however hot they are, until the next rebalance or change of members evens leaders out again.
 func Prefer(name string, count int) Command {
 	return onNode(name, func(s *meta.State, n *meta.Node) ([]meta.Record, error) {
 		if n.State != meta.Active {
@@ -294,6 +294,10 @@ func Prefer(name string, count int) Command {
 		for _, e := range others[:max(0, min(wanted, len(others)))] {
 			e = clone(e)
 			e.Preferred, records = n.ID, append(records, e)
+		}
+		if !n.Gathers {
+			n = clone(n)
+			n.Gathers, records = true, append(records, n)
 		}
 		return records, nil
 	})

@@ -245,7 +245,7 @@ func (r *Root) heal(d *draft) {
 	for _, id := range h.watching {
 		w := h.watches[id]
 		downFor := r.now.Sub(w.since)
-		if w.verdict == absent {
+		if downFor >= leases(s, healEvery) {
 			// No sooner, since the node may have returned while the root had no leader to record that.
 			downFor = max(downFor, r.Downtimes.of(r.now, id))
 		}

@@ -459,5 +459,11 @@ func evenLeaders(s *meta.State) []meta.Record {
 	for i, id := range f.Leaders(lists, current) {
 		prefer(s.Ensemble(quorum.EnsembleID(i)), id)
 	}
+	for _, n := range s.Nodes() {
+		if n.Gathers {
+			n = clone(n)
+			n.Gathers, records = false, append(records, n)
+		}
+	}
 	return records
 }

@@ -57,6 +57,7 @@ type Root struct {
 	// versions is the same for releases and stamps.
 	versions map[quorum.NodeID]compat.Standing
 	health   health
+	offers   offers
 	// pacedUntil is when more routine steps may begin.
 	pacedUntil mono.Time
 	// interrupted is a rebalance whose moves were called off for nodes that had a fault.
@@ -71,6 +72,7 @@ func New(now mono.Time) *Root {
 	return &Root{
 		now: now, due: now, mustPlan: true, versions: map[quorum.NodeID]compat.Standing{},
 		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{}, overfull: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
+		offers: offers{map[quorum.EnsembleID]meta.Offer{}, map[quorum.NodeID]taking{}},
 		health: health{watches: map[quorum.NodeID]watch{}, bequests: map[quorum.NodeID]mono.Time{},
 			shunned: map[quorum.NodeID]mono.Time{}, stalled: map[quorum.EnsembleID]bool{}},
 	}
@@ -89,6 +91,9 @@ func (r *Root) Report(now mono.Time, from quorum.NodeID, rep meta.Report) {
 		}
 		r.leads[l.Ensemble] = known
 	}
+	for _, o := range rep.Offers {
+		r.offers.waiting[o.Ensemble] = o
+	}
 	for _, id := range rep.Lost {
 		r.lost[id] = true
 	}
@@ -106,7 +111,7 @@ func (r *Root) Report(now mono.Time, from quorum.NodeID, rep meta.Report) {
 		suspected = r.health.suspect(now, id) || suspected
 	}
 	r.now = now
-	if suspected || rep.RoomChanged || rep.AsideChanged || len(rep.Leads)+len(rep.Lost) > 0 {
+	if suspected || rep.RoomChanged || rep.AsideChanged || len(rep.Leads)+len(rep.Offers)+len(rep.Lost) > 0 {
 		r.due = min(r.due, now)
 	}
 }
@@ -174,6 +179,7 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 
 // decideViews is the part of a decision that concerns the ensembles.
 func (r *Root) decideViews(d *draft, s *meta.State, hears func(quorum.NodeID) bool) {
+	r.recordOffers(d)
 	learned := r.recordLeads(d)
 	r.endShunning(d.State)
 	if r.mustPlan || r.interrupted.lapsed(r.now) {

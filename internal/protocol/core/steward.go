@@ -1,0 +1,163 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/placement"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+const (
+	// A handover holds its ensemble's clients up for a few syncs, and sends them to look for the heir. So the next one waits for
+	// shortestGap, and gapPerHeat for each read a second that the last one had, up to longestGap.
+	shortestGap, longestGap = 7 * time.Millisecond, 250 * time.Millisecond
+	gapPerHeat              = 100 * time.Microsecond
+	// longestCatchUp is for how many leases a node that has returned may be too busy with its repairs to be given leaderships.
+	longestCatchUp = 100
+)
+
+// steward makes the handovers that nothing forces: it sends leaderships to their rightful heirs, and asks the
+// root to choose other leaders for hot ensembles. It goes by the heat of what this node leads.
+type steward struct {
+	core *Core
+
+	// heat is the whole node's. Its window began at measuredAt.
+	heat       placement.Gauge
+	measuredAt mono.Time
+	// shedAt is when the gauges, here and at the neighbours, will show the last change of leaders.
+	shedAt mono.Time
+
+	// queue has the leaders that had a rightful heir at the last look, the coolest first. The first may go at turnAt.
+	queue          []*hosted
+	lookAt, turnAt mono.Time
+	// repairing has the neighbours that were not yet in step in some ensemble then. Repairs stop the whole of
+	// such a node for milliseconds at a time, which no client notices until it leads.
+	repairing quorum.List
+}
+
+// gauging is one peer's part in that.
+type gauging struct {
+	heat placement.Gauge
+	work uint64 // at measuredAt
+}
+
+func (h *hosted) mayHandOverAt(heir quorum.NodeID) mono.Time {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.MayHandOverAt(heir)
+}
+
+func (s *steward) due() mono.Time {
+	if len(s.queue) > 0 {
+		return min(s.lookAt, s.turnAt)
+	}
+	return s.lookAt
+}
+
+// lookSoon is for news that may give a leader a rightful heir.
+func (s *steward) lookSoon() { s.lookAt = min(s.lookAt, s.core.env.Now.Add(shortestGap)) }
+
+func (s *steward) tick() {
+	now := s.core.env.Now
+	if now >= s.lookAt {
+		measures := now.Sub(s.measuredAt) >= placement.GaugeWindow
+		if measures {
+			s.measure()
+		}
+		if s.look(); measures && now >= s.shedAt {
+			s.shed()
+		}
+	}
+	for len(s.queue) > 0 && now >= s.turnAt {
+		h := s.queue[0]
+		s.queue = s.queue[1:]
+		h.mu.Lock()
+		if h.HandOver() {
+			s.turnAt = now.Add(min(shortestGap+time.Duration(h.heat.Peak())*gapPerHeat, longestGap))
+		}
+		s.core.release(h, now)
+	}
+}
+
+func (s *steward) measure() {
+	now := s.core.env.Now
+	var total placement.Heat
+	for _, h := range s.core.hosted {
+		h.mu.Lock()
+		reads, writes := h.Work()
+		h.mu.Unlock()
+		work := reads + placement.WriteHeat*writes
+		heat := placement.Heat(float64(work-h.work) / now.Sub(s.measuredAt).Seconds())
+		h.work, total = work, total+heat
+		h.heat.Push(heat)
+	}
+	s.measuredAt = now
+	s.heat.Push(total)
+	s.core.monitor.judge.SetHeat(uint64(s.heat.Peak()))
+}
+
+// look finds the leaders that should go.
+func (s *steward) look() {
+	env := &s.core.env
+	s.queue, s.repairing = nil, nil
+	s.lookAt = s.measuredAt.Add(placement.GaugeWindow)
+	for _, h := range s.core.hosted {
+		h.Repairing(s.noteRepair)
+		if h.RightfulHeir() != 0 {
+			s.queue = append(s.queue, h)
+		}
+	}
+	if len(s.queue) == 0 {
+		return
+	}
+	s.lookAt = min(s.lookAt, env.Now.Add(env.Leases.Period()/2))
+	s.waitForGauges()
+	s.queue = slices.DeleteFunc(s.queue, func(h *hosted) bool {
+		heir := h.RightfulHeir()
+		at := h.mayHandOverAt(heir)
+		if env.Now < at {
+			s.lookAt = min(s.lookAt, max(at, env.Now.Add(shortestGap)))
+		}
+		return env.Now < at || s.repairing.Has(heir)
+	})
+	slices.SortStableFunc(s.queue, func(a, b *hosted) int { return cmp.Compare(a.heat.Peak(), b.heat.Peak()) })
+}
+
+func (s *steward) noteRepair(id quorum.NodeID) {
+	env := &s.core.env
+	if fitSince := env.Leases.FitSince(id); fitSince != mono.Never && env.Now.Sub(fitSince) < longestCatchUp*env.Leases.Period() && !s.repairing.Has(id) {
+		s.repairing = append(s.repairing, id)
+	}
+}
+
+func (s *steward) waitForGauges() {
+	s.shedAt = s.core.env.Now.Add(placement.GaugeWindows * placement.GaugeWindow)
+}
+
+// shed tells the root of any hot ensembles that a cooler node should lead. If that is lost, it does so again.
+func (s *steward) shed() {
+	c, own := s.core, s.heat.Steady()
+	state := c.Meta()
+	if self := state.Node(c.cfg.Self); self == nil || self.Gathers {
+		return
+	}
+	var hot []placement.Hot
+	for _, h := range c.hosted {
+		if heat := h.heat.Steady(); placement.IsHot(heat, own) && h.id != quorum.Root && state.Ensemble(h.id) != nil {
+			takers := slices.DeleteFunc(h.Members().Without(c.cfg.Self), func(id quorum.NodeID) bool {
+				return s.repairing.Has(id) || c.env.Now < h.mayHandOverAt(id) || state.InLeadersZone(id) != state.InLeadersZone(c.cfg.Self)
+			})
+			hot = append(hot, placement.Hot{ID: h.id, Heat: heat, Takers: takers})
+		}
+	}
+	heatOf := func(id quorum.NodeID) placement.Heat { return placement.Heat(c.monitor.judge.FiguresOf(id).Heat) }
+	placement.Shed(own, hot, heatOf, func(id quorum.EnsembleID, to quorum.NodeID) {
+		c.cfg.Log.Info("a hot ensemble should be led by a node that is less busy", "ensemble", id, "node", c.nameOf(to))
+		c.offer(meta.Offer{Ensemble: id, Seen: state.Ensemble(id).Revision, To: to})
+		s.waitForGauges()
+	})
+}

@@ -7,7 +7,7 @@ var basketBugs = []mutant{
 	{"command-commit-after-a-timer", "a request across slots takes effect after a key that it has read was due",
 		[]edit{{"protocol/participant", "cmp.Or(d.Within, kv.TicketLife)", "cmp.Or(0*d.Within, kv.TicketLife)"}}},
 	{"command-refusal-saved-late", "a refusal is saved after its cause has been seen to go",
-		[]edit{{"protocol/basket", "(c.underTicket || c.request.Keep == 0)", "true"}}},
+		[]edit{{"protocol/basket", "partWith(refusal)(p) && !p.underTicket ||", ""}}},
 	{"command-reply-of-another-request", "a different request under a used key runs as if the key were fresh",
 		[]edit{{"protocol/kv", "r.refuse(errOtherRequest)", "r.change(table.Entry{Key: request})"}}},
 	{"client-resend-after-keep", "the Go client sends a request again when its reply may have ended",

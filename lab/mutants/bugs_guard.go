@@ -11,7 +11,7 @@ var guardBugs = []mutant{
 	{"guard-dropped-by-ifeq", "a key is no longer guarded after SET with IFEQ",
 		[]edit{{"protocol/kv", "e.Guarded = !e.Deletes()", ""}}},
 	{"guard-not-set-across-slots", "a basket across slots leaves its keys unguarded",
-		[]edit{{"protocol/basket", "b.Terms.Guards)", "false)"}}},
+		[]edit{{"protocol/basket", "t.Guards)", "false)"}}},
 	{"guard-passed-across-slots", "a request across slots counts as conditional although no slot has found it so",
 		[]edit{{"protocol/basket", "!p.marked || p.vote.Conditional", "true"}}},
 	{"guard-passed-by-amount", "IFEQ on a claim counts as a condition, so a late release undoes its sale",

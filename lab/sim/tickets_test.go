@@ -455,3 +455,53 @@ func TestOnlyAPartWhoseKeysOrPoolsAreWatchedReadsAPosition(t *testing.T) {
 		})
 	}
 }
+
+func TestALoserChecksEachPartOnceWhileMostRequestsLose(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		s.exchange("MSET {b}sold bob")
+		s.exchange("MSET {a}sold bob")
+		var plenty basket.Plenty
+		sent := 0
+		stepsOf := func(first, second string) (names []string) {
+			sent++
+			r, _ := basket.Parse(wordsOf(fmt.Sprintf("CAS.DO {b}r%d IFVER {b}%s 0 SET {b}%[2]s ann IFVER {a}%s 0 SET {a}%[3]s ann", sent, first, second)))
+			r.Ensembles, r.Plenty = s.ensembles, &plenty
+			c := basket.NewCoordinator(r, [16]byte{15: byte(sent)}, time.Minute)
+			for steps := c.Start(); len(steps) > 0; steps = append(steps[1:], c.Handle(steps[0], s.answer(steps[0]), 0)...) {
+				names = append(names, strings.TrimPrefix(string(steps[0].Args[0]), "tutti."))
+			}
+			result, _, _ := c.Outcome()
+			return append(names, fmt.Sprint(result.Failed))
+		}
+		expect := func(first, second, want string) {
+			got := strings.Join(stepsOf(first, second), " ")
+			s.require(got == want, "with the seats %s and %s, the steps are %s", first, second, got)
+		}
+		expect("sold", "free", "open check decide 1")
+		expect("free", "sold", "open check check decide 3")
+		for range 20 {
+			stepsOf("sold", "sold")
+		}
+		expect("sold", "free", "open decide 1")
+		expect("free", "sold", "open check decide 3")
+		expect("free", "free", "open check prepare prepare decide apply apply forget discharge discharge 0")
+	})
+}
+
+func TestTheCheckInAnOpenPassesNoLock(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		first, steps := s.lockedOrder("SET b ann SET a ann")
+		second := s.newCoordinator("CAS.DO {b}other IFEQ b ann SET b bob SET d bob TAKE {d} {d}1 1 OF 9")
+		waits := s.takeUpTo(basket.CheckCommand, second, second.Start())
+		for !waits[0].Waits {
+			s.require(!waits[0].Writes, "the second request does not wait")
+			waits = append(waits[1:], second.Handle(waits[0], s.answer(waits[0]), 0)...)
+		}
+		s.takeUpTo("", first, steps)
+		s.takeUpTo("", second, waits)
+		result, _, _ := second.Outcome()
+		s.require(result.Applied(), "the second request gets %+v", result)
+	})
+}

@@ -105,7 +105,10 @@ type part struct {
 	verbs uint16
 	// tried is set if it is in the latest round, and marked if it has marks or locks there.
 	tried, marked bool
-	vote          Vote
+	// underTicket is set if the request's key has been locked since before its last check ran. Only then can a refusal be
+	// saved as if at the instant of that check.
+	underTicket bool
+	vote        Vote
 	standing
 }
 
@@ -188,8 +191,11 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 	}
 	switch s.command {
 	case OpenCommand:
-		ruling := ReadRuling(&r)
-		c.opened(fate(), ruling)
+		ruling, vote := ReadRuling(&r), Vote{}
+		if s.part >= 0 {
+			vote = readVote(&r)
+		}
+		c.opened(fate(), ruling, s.part, vote)
 	case CheckCommand:
 		vote := readVote(&r)
 		c.checked(s.part, fate(), vote)
@@ -253,18 +259,23 @@ func (c *Coordinator) tellHome(s Step) {
 
 // sendPart sends a step to the slot of its part, with a message unless that is nil, and some of the request's clauses.
 func (c *Coordinator) sendPart(s Step, message []byte, clauses ...int) {
-	p, count := &c.parts[s.part], 3
-	for _, i := range clauses {
-		count += len(c.request.Clauses[i].words)
-	}
-	s.Slot, s.Args = p.Slot, append(make([][]byte, 0, count), []byte(s.command), c.request.Clauses[p.clauses[0]].Key)
+	p := &c.parts[s.part]
+	s.Slot, s.Args = p.Slot, append(make([][]byte, 0, 3+usualWords*len(clauses)), []byte(s.command), c.request.Clauses[p.clauses[0]].Key)
 	if message != nil {
-		s.Args = append(s.Args, message)
-	}
-	for _, i := range clauses {
-		s.Args = append(s.Args, c.request.Clauses[i].words...)
+		s.Args = c.appendClauses(append(s.Args, message), clauses)
 	}
 	c.steps = append(slices.Grow(c.steps, len(c.parts)-s.part), s)
+}
+
+// usualWords is about how many a clause has.
+const usualWords = 4
+
+func (c *Coordinator) appendClauses(args [][]byte, clauses []int) [][]byte {
+	args = slices.Grow(args, usualWords*len(clauses))
+	for _, i := range clauses {
+		args = append(args, c.request.Clauses[i].words...)
+	}
+	return args
 }
 
 func (c *Coordinator) nameOf(i int) Part { return Part{c.decision.Attempt, c.parts[i].PartID} }
@@ -287,9 +298,8 @@ func (c *Coordinator) poll(s Step) {
 		}
 	}
 	b.Room = p.vote.Size + max(c.request.Room-c.Needs(), 0)/len(c.parts)
-	if p.sent = p.clauses; s.command == CheckCommand && c.queuing == Unhindered && !c.refusing && p.verbs == 1<<IfVersion|1<<Set {
-		// A SET fails only by a caller's mistake, which the prepare will find.
-		p.sent = slices.DeleteFunc(slices.Clone(p.sent), func(i int) bool { return c.request.Clauses[i].Verb == Set })
+	if p.sent = p.clauses; s.command == CheckCommand {
+		p.sent = c.clausesToCheck(p)
 	}
 	c.sendPart(s, b.Append(make([]byte, 0, usualMessage)), p.sent...)
 }

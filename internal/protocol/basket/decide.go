@@ -58,6 +58,9 @@ func (c *Coordinator) positioned(i int, fate Fate, position uint64) {
 const shortestPeriodBits, longestPeriodBits = 16, 40
 
 func (c *Coordinator) decide(result Result) {
+	if c.request.Keep > 0 && !c.closes {
+		c.request.Plenty.noteOutcome(result.Applied())
+	}
 	d := &c.decision
 	c.result, d.Result, d.Parts, d.Locked = result, result, nil, nil
 	d.Result.Found, d.Closes, d.Within = nil, false, 0

@@ -13,7 +13,8 @@ import (
 // A Coordinator sends these commands. Each has a key by which it is routed and its sender's rights are checked, and
 // each replies with one string, which is empty unless this says otherwise.
 const (
-	// OpenCommand, with the request's key and an Opening, replies with a Ruling. It writes nothing.
+	// OpenCommand, with the request's key and an Opening, replies with a Ruling. It writes nothing. Clauses of that
+	// slot may follow. It then checks them at the instant of the ticket, and adds a Vote.
 	OpenCommand = "tutti.open"
 	// KeepCommand and CloseCommand, with that key and an Attempt, renew its ticket and drop it. They write nothing.
 	KeepCommand, CloseCommand = "tutti.keep", "tutti.close"
@@ -104,6 +105,12 @@ func (p Part) Append(b []byte) []byte { return p.PartID.append(p.Attempt.Append(
 // ReadPart decodes what Part.Append wrote.
 func ReadPart(r *codec.Reader) Part { return Part{ReadAttempt(r), readPartID(r)} }
 
+func (t Terms) append(b []byte) []byte {
+	return codec.AppendBool(codec.AppendBool(b, t.Conditional), t.Guards)
+}
+
+func readTerms(r *codec.Reader) Terms { return Terms{r.Bool(), r.Bool()} }
+
 // A Ballot goes with the clauses that a slot is to vote on.
 type Ballot struct {
 	Part
@@ -123,14 +130,14 @@ type Ballot struct {
 
 // Append encodes b.
 func (b *Ballot) Append(to []byte) []byte {
-	to = codec.AppendBool(codec.AppendBool(b.Part.Append(to), b.Terms.Conditional), b.Terms.Guards)
+	to = b.Terms.append(b.Part.Append(to))
 	to = appendNumbers(codec.AppendUint(codec.AppendUint(codec.AppendInt(codec.AppendUint(to, b.Room), b.Age), b.Queuing), b.Rank), b.Slots)
 	return codec.AppendUint(to, b.Credit)
 }
 
 // ReadBallot decodes what Ballot.Append wrote.
 func ReadBallot(r *codec.Reader) Ballot {
-	b := Ballot{ReadPart(r), Terms{r.Bool(), r.Bool()}, r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint(), readNumbers(r),
+	b := Ballot{ReadPart(r), readTerms(r), r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint(), readNumbers(r),
 		r.UintUpTo(MaxClauses * MaxReserve)}
 	r.Require(len(b.Slots) <= MaxSlots && !slices.ContainsFunc(b.Slots, func(s uint64) bool { return s >= slot.Count }))
 	return b
@@ -340,13 +347,23 @@ func readSaving(r *codec.Reader) Saving {
 type Opening struct {
 	Attempt
 	Saving
+	Terms Terms
+}
+
+// Ballot returns that of the clauses which follow it.
+func (o *Opening) Ballot() Ballot {
+	return Ballot{Part: Part{o.Attempt, PartID{Slot: o.Home}}, Terms: o.Terms}
 }
 
 // Append encodes o.
-func (o *Opening) Append(b []byte) []byte { return o.Saving.append(o.Attempt.Append(b)) }
+func (o *Opening) Append(b []byte) []byte {
+	return o.Terms.append(o.Saving.append(o.Attempt.Append(b)))
+}
 
 // ReadOpening decodes what Opening.Append wrote.
-func ReadOpening(r *codec.Reader) Opening { return Opening{ReadAttempt(r), readSaving(r)} }
+func ReadOpening(r *codec.Reader) Opening {
+	return Opening{ReadAttempt(r), readSaving(r), readTerms(r)}
+}
 
 // A Ticket lets an attempt commit for as long as the home's leader keeps it. No two are equal.
 type Ticket struct {

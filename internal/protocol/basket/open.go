@@ -16,47 +16,83 @@ type opening struct {
 	openedAt time.Duration
 	// refusing is set once a clause has been found to fail, until a check passes.
 	refusing bool
-	// underTicket is set if the checks under way were sent after the ticket had come. Only then has the request's key been locked
-	// since before they ran, so that a refusal can be saved as if at the instant of its check.
-	underTicket bool
+	// checksLater is set while the attempt asks only for its ticket, since most requests lose.
+	checksLater bool
 	// hasWaited is set once the attempt has done that at the leaders.
 	hasWaited bool
 }
 
 // open begins the first attempt, or one after a commit was turned down.
+//
+// In a sale most requests lose. They find that out here, before their marks can hold anybody up. A check that is sent along with the
+// open saves a winner a round trip, but a loser must repeat it. So while most lose, only the home's own goes before the ticket has come.
 func (c *Coordinator) open() {
-	// In a sale most requests lose. They find that out here, before their marks can hold anybody up.
-	c.newAttempt(0, func(p *part) bool { return c.request.Keep > 0 && !c.closes && !c.hasPlenty(p) })
+	c.checksLater = c.setbacks == 0 && c.request.Plenty.mostLose()
+	c.newAttempt(0, func(p *part) bool { return c.needsCheck(p) && (!c.checksLater || c.goesWithOpen(p)) })
+}
+
+func (c *Coordinator) needsCheck(p *part) bool {
+	return c.request.Keep > 0 && !c.closes && !c.hasPlenty(p)
+}
+
+// mostWithOpen bounds the bytes of the clauses that an open checks.
+const mostWithOpen = 2 << 10
+
+func (c *Coordinator) goesWithOpen(p *part) bool {
+	return p.Slot == c.decision.Home && c.setbacks == 0 && p.bytes <= mostWithOpen
 }
 
 // newAttempt asks for a ticket in place of any earlier one, and meanwhile checks some of the parts.
 func (c *Coordinator) newAttempt(after time.Duration, checks func(*part) bool) {
 	binary.LittleEndian.PutUint64(c.decision.ID[:], c.decision.Try()+1)
-	c.mayHaveTicket, c.underTicket, c.hasWaited, c.awaited, c.unkept = true, false, false, 1, 0
+	c.mayHaveTicket, c.hasWaited, c.awaited, c.unkept = true, false, 1, 0
 	c.openedAt = c.now + after
-	o := Opening{c.decision.Attempt, c.decision.Saving}
-	c.sendHome(Step{command: OpenCommand, After: after}, o.Append(make([]byte, 0, usualMessage)))
-	c.check(Step{After: after}, checks)
-}
-
-// check starts a round with some of the parts, whose steps are like the given one.
-func (c *Coordinator) check(s Step, checks func(*part) bool) {
+	o := Opening{c.decision.Attempt, c.decision.Saving, c.request.Terms}
+	c.sendHome(Step{command: OpenCommand, After: after, part: -1}, o.Append(make([]byte, 0, usualMessage)))
+	open := len(c.steps) - 1
 	for i := range c.parts {
 		p := &c.parts[i]
-		if p.tried, p.ready = checks(p), true; p.tried {
-			s.command, s.part = CheckCommand, i
-			c.poll(s)
+		switch p.tried, p.ready, p.underTicket = checks(p), true, c.goesWithOpen(p); {
+		case !p.tried:
+		case p.underTicket:
+			p.sent = c.clausesToCheck(p)
+			c.steps[open].part, c.steps[open].Args = i, c.appendClauses(c.steps[open].Args, p.sent)
+		default:
+			c.poll(Step{command: CheckCommand, part: i, After: after})
 		}
 	}
 }
 
-func (c *Coordinator) opened(fate Fate, ruling Ruling) {
+// check starts a round with some of the parts, for an attempt that has its ticket.
+func (c *Coordinator) check(waits bool, checks func(*part) bool) {
+	for i := range c.parts {
+		p := &c.parts[i]
+		if p.tried, p.ready, p.underTicket = checks(p), true, true; p.tried {
+			c.poll(Step{command: CheckCommand, part: i, Waits: waits})
+		}
+	}
+}
+
+// clausesToCheck leaves out the SETs of a hold. One of those fails only by a caller's mistake, which the prepare will find.
+func (c *Coordinator) clausesToCheck(p *part) []int {
+	if c.queuing != Unhindered || c.refusing || p.verbs != 1<<IfVersion|1<<Set {
+		return p.clauses
+	}
+	return slices.DeleteFunc(slices.Clone(p.clauses), func(i int) bool { return c.request.Clauses[i].Verb == Set })
+}
+
+// opened is given the vote of the part that went with the open, if that is not negative.
+func (c *Coordinator) opened(fate Fate, ruling Ruling, part int, vote Vote) {
 	c.mayHaveTicket, c.deferred = fate != Answered || ruling.Standing == Begun, ruling.Standing == Deferred
 	if fate == Answered && ruling.supersedes() {
 		c.endAs(ruling)
 	}
 	c.decision.Generation, c.decision.LastLoss, c.decision.Ticket = ruling.Generation, ruling.LastLoss, ruling.Ticket
-	c.afterReading(fate)
+	if part >= 0 {
+		c.checked(part, fate, vote)
+	} else {
+		c.afterReading(fate)
+	}
 }
 
 func (c *Coordinator) checked(i int, fate Fate, vote Vote) {
@@ -71,19 +107,28 @@ func (c *Coordinator) afterReading(fate Fate) {
 	if !c.endsRound(fate == Answered) {
 		return
 	}
-	switch refusal := c.refusal(); {
+	refusal, checksLater := c.refusal(), c.checksLater
+	// A part that has gone unchecked may have the first clause to fail.
+	isInDoubt := func(p *part) bool {
+		return partWith(refusal)(p) && !p.underTicket || p.sent == nil && p.clauses[0] < refusal.Failed
+	}
+	isLeft := func(p *part) bool { return p.sent == nil && c.needsCheck(p) }
+	switch c.checksLater = false; {
 	case c.known:
 		c.leavePlaces()
 	case c.stopped:
 		c.giveUp()
-	case !refusal.Applied() && (c.underTicket || c.request.Keep == 0):
+	case !refusal.Applied() && (c.request.Keep == 0 || !c.deferred && !c.anyPart(isInDoubt)):
 		c.leavePlaces()
 		c.decide(refusal)
 	case c.deferred:
 		c.waitToPrepare()
 	case !refusal.Applied():
 		c.leavePlaces()
-		c.checkAgain(refusal)
+		c.refusing = true
+		c.checkAgain(func(p *part) bool { return isInDoubt(p) || partWith(refusal)(p) })
+	case checksLater && c.anyPart(isLeft):
+		c.checkAgain(func(p *part) bool { return isLeft(p) || p.isHeldUp() })
 	case c.isHeldUp():
 		c.refusing = false
 		c.waitToPrepare()
@@ -93,20 +138,27 @@ func (c *Coordinator) afterReading(fate Fate) {
 	}
 }
 
+func (c *Coordinator) anyPart(is func(*part) bool) bool {
+	for i := range c.parts {
+		if is(&c.parts[i]) {
+			return true
+		}
+	}
+	return false
+}
+
 // partWith picks the one whose clause has failed.
 func partWith(refusal Result) func(*part) bool {
 	return func(p *part) bool { return slices.Contains(p.clauses, refusal.Failed-1) }
 }
 
 // checkAgain is for an attempt that has its ticket.
-func (c *Coordinator) checkAgain(refusal Result) {
+func (c *Coordinator) checkAgain(checks func(*part) bool) {
 	if c.now >= c.timeout {
 		c.giveUp()
-		return
+	} else {
+		c.check(false, checks)
 	}
-	c.refusing, c.underTicket = true, true
-	// A take that has gone unchecked may be the first clause to fail.
-	c.check(Step{}, func(p *part) bool { return partWith(refusal)(p) || p.sent == nil && p.clauses[0] < refusal.Failed })
 }
 
 // closeTicket frees the request's key at once. A ticket that locks none is left to lapse.

@@ -10,7 +10,26 @@ import (
 // Plenty remembers, by hashes of their keys, some pools whose last take succeeded. A write is first tried as a read, in case
 // it is refused. All takes from a pool need one lock, and taking that twice halves their rate, so these are not tried.
 // A mistake costs only time. It may be used on any goroutine.
-type Plenty [256]atomic.Uint64
+type Plenty struct {
+	pools [256]atomic.Uint64
+	// losses rises with each request that is refused and falls with each that applies, between zero and mostLosses.
+	losses atomic.Int32
+}
+
+const mostLosses = 32
+
+// mostLose reports whether more than half of the latest requests have been refused. The Plenty may be nil.
+func (p *Plenty) mostLose() bool { return p != nil && p.losses.Load() > mostLosses/2 }
+
+func (p *Plenty) noteOutcome(applied bool) {
+	switch {
+	case p == nil:
+	case applied && p.losses.Load() > 0:
+		p.losses.Add(-1)
+	case !applied && p.losses.Load() < mostLosses:
+		p.losses.Add(1)
+	}
+}
 
 // PlentyHint is one pool's place in a Plenty. It is zero for anything but a take.
 type PlentyHint struct {
@@ -22,7 +41,7 @@ type PlentyHint struct {
 func (p *Plenty) Hint(key []byte) PlentyHint {
 	sum := sha256.Sum256(key) // The client links this one anyway.
 	pool := binary.LittleEndian.Uint64(sum[:])
-	return PlentyHint{&p[pool%uint64(len(p))], pool}
+	return PlentyHint{&p.pools[pool%uint64(len(p.pools))], pool}
 }
 
 // ExpectsSuccess reports whether the last take that was noted has succeeded.

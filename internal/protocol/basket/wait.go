@@ -75,7 +75,7 @@ type standing struct {
 func (p *part) isHeldUp() bool { return p.tried && (p.vote.Busy || p.vote.Turn.Ahead > 0) }
 
 func (c *Coordinator) isHeldUp() bool {
-	return slices.ContainsFunc(c.parts, func(p part) bool { return p.isHeldUp() })
+	return c.anyPart((*part).isHeldUp)
 }
 
 // hear takes in a part's vote.
@@ -128,8 +128,8 @@ func (c *Coordinator) waitToPrepare() {
 	case c.hasWaited:
 		c.newAttempt(c.pauseUnlessKept(), c.mustAsk)
 	default:
-		c.hasWaited, c.underTicket = true, true
-		c.check(Step{Waits: true}, c.mustAsk)
+		c.hasWaited = true
+		c.check(true, c.mustAsk)
 	}
 }
 

@@ -87,10 +87,23 @@ func writeRuling(out *wire.Output, ruling basket.Ruling) {
 
 func open(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	o, err := decode(args, basket.ReadOpening, func(o *basket.Opening) int { return o.Home })
-	if err == nil {
-		writeRuling(out, participant.Open(tx, args[1], &o))
+	if err != nil {
+		return err
 	}
-	return err
+	var vote basket.Vote
+	checks := len(args) > 3
+	// This comes first, since the open passes every lock.
+	if checks && basket.WithClauses(args[3:], func(clauses []basket.Clause) { vote = participant.Check(tx, o.Ballot(), clauses) }) != nil {
+		return errStep
+	}
+	var room [128]byte
+	ruling := participant.Open(tx, args[1], &o)
+	if reply := ruling.Append(room[:0]); checks {
+		out.Bulk(vote.Append(reply))
+	} else {
+		out.Bulk(reply)
+	}
+	return nil
 }
 
 func decide(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {

@@ -127,7 +127,7 @@ var All = []*Spec{
 	{"pool.set", 3, writes, oneKey, poolSet},
 	{"pool.take", -4, writes, twoKeys, poolTake},
 
-	{basket.OpenCommand, 3, reads, oneKey, open},
+	{basket.OpenCommand, -3, reads, firstKeyAnd(inPart), open},
 	{basket.KeepCommand, 3, reads, oneKey, atHome(participant.Keep)},
 	{basket.CloseCommand, 3, reads, oneKey, atHome(participant.Close)},
 	{basket.RenewCommand, 3, reads, oneKey, renew},

@@ -44,6 +44,10 @@ The queue was first taken out again, because the tests of power cuts have a simu
 
 `TestTheKernelHasFlushedEveryAcknowledgedCommit` stacks one loop device on another. The upper one leaves its writes in memory until it is told to flush, so the file under the lower one is what a power cut would leave. After each commit the test mounts a copy of that file, and opens the store. Without `RWF_DSYNC` it lost the very first commit, in 3 runs of 3.
 
+### On five machines
+
+The question for separate machines: does a cluster whose nodes all lose power at once, many times and under load, lose an acknowledged order? And with a disk for each node, does one slow disk stay hidden?
+
 ## Overlapping gained nothing
 
 The commit "lab: probe what overlapping commits gain on a disk" has a program with no node in it. Records arrive evenly, and it reports how long they wait to be durable. These are medians of six runs on a quiet machine, as p50 and p99 in µs.

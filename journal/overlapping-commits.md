@@ -48,6 +48,10 @@ The queue was first taken out again, because the tests of power cuts have a simu
 
 The question for separate machines: does a cluster whose nodes all lose power at once, many times and under load, lose an acknowledged order? And with a disk for each node, does one slow disk stay hidden?
 
+Five virtual machines of two cores ran commit da5a2a60, and a sixth ran two copies of `tutti bench` for 230 s: 2,000 writes a second with `--basket 3`, and 8,000 without. All five lost power together 28 times, and started again a second later. Both audits found every answer right, with 351,590 seats sold, and no disk was taken for an old one. The nodes were down or starting for much of that time, so most requests were refused. These cuts drop what is in the machines' caches, but keep direct writes, so they test recovery and not the flush.
+
+One disk was then capped at 100 operations a second, beside 2,000 writes a second. Over 16 seconds each way, the median second's hold p99 was 22.1 ms before and 22.9 ms with the cap, and the worst second's was 60 and 68 ms. That node went on leading its fifth of the ensembles. The machines' traffic passes through tunnels on their own cores, so these times say nothing of a real network.
+
 ## Overlapping gained nothing
 
 The commit "lab: probe what overlapping commits gain on a disk" has a program with no node in it. Records arrive evenly, and it reports how long they wait to be durable. These are medians of six runs on a quiet machine, as p50 and p99 in µs.

@@ -21,9 +21,7 @@ var sharingBugs = []mutant{
 	{"turn-for-each-script", "pipelines on a hot key take turns script by script",
 		[]edit{{"redis/resp", "if s.hasTurn && c.budget.ledger.Now()-s.turnSince < script.Slice {", "if false {"}}},
 	{"lone-writes-go-alone", "each write of a crowd is sent to the followers by itself",
-		[]edit{{"redis/resp", "if g.open == nil && !g.crowded(s) {", "if true {"}}},
-	{"lone-write-is-overtaken", "a connection's next request runs before the write that it has left to a party",
-		[]edit{{"redis/resp", "if b.party != nil {", "if false {"}}},
+		[]edit{{"redis/resp", "requests[len(requests)-1].More = crowded", "_ = crowded"}}},
 	{"costly-read-overtakes", "a request that is run to learn its cost is answered ahead of an earlier write",
 		[]edit{{"redis/resp", "if !done || behind {", "if !done {"}}},
 }

@@ -34,16 +34,17 @@ const (
 
 // fakeNode is a node that commits by itself, when flushed, unless it is stalled.
 type fakeNode struct {
-	mu       sync.Mutex
-	routes   *meta.Routes
-	tables   [fakeEnsembles]table.Table
-	erasures table.Erasures
-	seq      table.Seq
-	waiting  []fakeRequest
-	stalled  bool
-	lastPass kv.Pass    // of the latest request that was submitted
-	outcome  kv.Outcome // unless Done, the fate of every request
-	flushes  int
+	mu        sync.Mutex
+	routes    *meta.Routes
+	tables    [fakeEnsembles]table.Table
+	erasures  table.Erasures
+	seq       table.Seq
+	waiting   []fakeRequest
+	stalled   bool
+	lastPass  kv.Pass    // of the latest request that was submitted
+	outcome   kv.Outcome // unless Done, the fate of every request
+	submitted int
+	flushes   int
 	// mayPass is what the last Read was told.
 	mayPass bool
 	// afterRead, unless nil, is called with mu held.
@@ -163,7 +164,10 @@ func (n *fakeNode) Read(at int, tx *kv.Txn, op kv.Op) bool {
 
 func (n *fakeNode) Submit(requests []*kv.Request) {
 	for _, req := range requests {
-		n.with(func() { n.waiting, n.lastPass = append(n.waiting, fakeRequest{req.Slot, req}), req.Pass })
+		n.with(func() {
+			n.waiting, n.lastPass = append(n.waiting, fakeRequest{req.Slot, req}), req.Pass
+			n.submitted++
+		})
 	}
 	n.flush()
 }

@@ -60,9 +60,9 @@ type resources struct {
 	// rota and brake are for takeTurn.
 	rota  *fair.Rota
 	brake *fair.Brake
-	// gathering is for all writes on a node.
-	gathering gathering
-	couriers  replyWriters
+	// crowd is for all writes on a node.
+	crowd    crowd
+	couriers replyWriters
 }
 
 // Burdened is a Backend that can tell when it is not keeping up. Fixed prices cannot know how fast

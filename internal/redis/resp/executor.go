@@ -86,14 +86,10 @@ func newLocal(c *conn, id uint64) *local {
 	return l
 }
 
-func (l *local) noteInput() {
-	l.catchUp()
-	l.arrived = l.conn.server.Backend.Now()
-}
+func (l *local) noteInput() { l.arrived = l.conn.server.Backend.Now() }
 
 func (l *local) slim() {
 	const usualChanges = 32
-	l.gatherLone()
 	l.warming.release()
 	l.tx.Begin(kv.Basis{})
 	if cap(l.tx.Changes()) > usualChanges {

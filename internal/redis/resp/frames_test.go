@@ -273,7 +273,7 @@ func TestWinnersRunOnceAndLosersAloneAreNotSubmitted(t *testing.T) {
 	c, trials := f.dial().frames(), 0
 	f.node.with(func() { f.node.afterRead = func() { trials++ } })
 	count := func() (tried, submitted int) {
-		f.node.with(func() { tried, submitted, trials, f.node.flushes = trials, f.node.flushes, 0, 0 })
+		f.node.with(func() { tried, submitted, trials, f.node.submitted = trials, f.node.submitted, 0, 0 })
 		return tried, submitted
 	}
 	const writes = 5 * (longestStreak + 1)

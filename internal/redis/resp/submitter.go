@@ -1,7 +1,9 @@
 package resp
 
 import (
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -25,37 +27,48 @@ type submitter struct {
 	handed []*kv.Request
 	// heldBack counts the scripts that have been submitted with More since the last submission without.
 	heldBack int
-	// party, unless nil, has the last request of the last input, and may not have been submitted yet.
-	party *submitBatch
 }
 
+// submitUnsent runs the requests at once. Only their packets and their sync may wait for those of other connections.
 func (b *submitter) submitUnsent() {
 	if len(b.unsent) > 0 {
-		b.handOver(b.ready(b.unsent))
+		b.submitInCrowd(b.ready(b.unsent))
 	}
 	b.forgetUnsent()
 	b.releaseHeldBack()
 }
 
-// largestLone keeps a party from costing more than a batch.
-const largestLone = submitBatchCost / largestParty
-
-// gatherLone follows the last request of some input. If that is alone, it may be left to start with those of other connections.
-func (b *submitter) gatherLone() {
-	if len(b.unsent) != 1 || b.unsentCost > largestLone {
-		return
-	}
-	b.hand(b.ready(b.unsent))
-	b.party = b.conn.budget.gathering.join(b.conn.server, b.handed)
-	b.hand(nil)
-	b.forgetUnsent()
+// crowd is all of a node's submitters. A packet costs as much as dozens of writes, so while submissions follow each
+// other closely, the backend is told to expect more, until the goroutines that are ready have run.
+type crowd struct {
+	// lastAt is the ledger's time at which the latest submission ended, and submitting counts those under way.
+	lastAt     atomic.Int64
+	submitting atomic.Int32
+	// ending is set while a goroutine has yet to make the submission that More has promised.
+	ending atomic.Bool
 }
 
-// catchUp must come before the next input runs, which would otherwise overtake what gatherLone has left.
-func (b *submitter) catchUp() {
-	if b.party != nil {
-		b.conn.budget.gathering.submit(b.conn.server, b.party)
-		b.party = nil
+// A submission that comes within crowdGap of another was ready to run meanwhile, so more are likely to be.
+const crowdGap = 30 * time.Microsecond
+
+// submitInCrowd also takes no requests, after some with More.
+func (b *submitter) submitInCrowd(requests []*submitted) {
+	server, all := b.conn.server, &b.conn.budget.crowd
+	crowded := all.submitting.Add(1) > 1 || all.ending.Load() || server.Ledger.Now()-time.Duration(all.lastAt.Load()) < crowdGap
+	if len(requests) > 0 {
+		requests[len(requests)-1].More = crowded
+	}
+	if len(requests) > 0 || !crowded {
+		b.handOver(requests)
+	}
+	all.lastAt.Store(int64(server.Ledger.Now()))
+	all.submitting.Add(-1)
+	if crowded && all.ending.CompareAndSwap(false, true) {
+		go func() {
+			runtime.Gosched()
+			all.ending.Store(false)
+			server.Backend.Submit(nil)
+		}()
 	}
 }
 
@@ -114,20 +127,14 @@ func (b *submitter) releaseHeldBack() {
 	b.conn.keptTurn.release()
 	if b.heldBack > 0 {
 		b.heldBack = 0
-		b.conn.budget.gathering.join(b.conn.server, nil)
+		b.submitInCrowd(nil)
 	}
 }
 
 func (b *submitter) handOver(requests []*submitted) {
-	b.hand(requests)
-	b.conn.server.Backend.Submit(b.handed)
-	b.hand(nil)
-}
-
-// hand replaces what is in handed.
-func (b *submitter) hand(requests []*submitted) {
-	b.handed = slices.Delete(b.handed, 0, len(b.handed))
 	for _, s := range requests {
 		b.handed = append(b.handed, &s.Request)
 	}
+	b.conn.server.Backend.Submit(b.handed)
+	b.handed = slices.Delete(b.handed, 0, len(b.handed))
 }

@@ -18,9 +18,9 @@ var laneBugs = []mutant{
 	{"follower-overwrites-lent-values", "a peer that has stopped leading writes over values that its clients have yet to be sent",
 		[]edit{{"protocol/ensemble", "p.Keys.Lend()", ""}}},
 	{"leader-overwrites-lent-values", "a leader writes over values that its clients have yet to be sent",
-		[]edit{{"protocol/table", "replaced = t.put(r, hash, false)", "replaced = t.put(r, hash, true)"}}},
+		[]edit{{"protocol/table", "t.put(records[at:], hash, false)", "t.put(records[at:], hash, true)"}}},
 	{"follower-trusts-a-wrong-tag", "a follower files keys in the wrong places, under the digest that its leader has",
-		[]edit{{"protocol/table", "p, at, found := t.locate(n.tag(), r.key()) t.putAt(p, at, found, r, n.tag(),", "p, at, found := t.locate(n.tag()+1, r.key()); t.putAt(p, at, found, r, n.tag()+1,"}}},
+		[]edit{{"protocol/table", "p, at, found := t.locate(tag, r.key())", "tag++; p, at, found := t.locate(tag, r.key())"}}},
 	{"lane-forgets-its-load", "the requests that a lane holds do not count in the next step",
 		[]edit{{"protocol/core", "g.load.Add(&s.before.load, &s.Load)", ""}}},
 }

@@ -47,27 +47,32 @@ func TestNoFlippedBitOfAWriteMakesAFollowerDiffer(t *testing.T) {
 	}
 }
 
-func TestAWriteLeavesNoDamagedRecordOfItsKeysBehind(t *testing.T) {
+// A follower saves the digest that a write's notes give, and refuses a disk whose keys lack that. So if followers took
+// their leader's word, one flipped bit there would cost all five disks.
+func TestNoDamageToAnOldRecordReachesAFollowersDigest(t *testing.T) {
 	old := Entry{Key: []byte("seat"), Value: []byte("held"), Version: 1}
-	leader := new(Table)
-	leader.Apply(old)
-	var w Write
-	w.Make(leader, []Entry{{Key: old.Key, Value: []byte("sold"), Version: 2}})
-	for at := range len(old.Key) + len(old.Value) {
-		follower := new(Table)
-		follower.Apply(old)
-		records := follower.directory.only[0].records
-		records[record(records).head().keyAt()+at] ^= 1
-		if !follower.Agrees(&w) {
-			continue
-		}
-		follower.ApplyWrite(&w)
-		var sum Digest
-		for e := range follower.All() {
-			sum += follower.hasher.Digest(e)
-		}
-		if sum != leader.Digest() || follower.Digest() != sum {
-			t.Errorf("with byte %d of the old record damaged, the write is taken and the tables differ", at)
+	for _, damaged := range []string{"leader", "follower"} {
+		for at := range len(old.Key) + len(old.Value) {
+			tables := map[string]*Table{"leader": {}, "follower": {}}
+			for _, table := range tables {
+				table.Apply(old)
+			}
+			records := tables[damaged].directory.only[0].records
+			records[record(records).head().keyAt()+at] ^= 1
+			var w Write
+			w.Make(tables["leader"], []Entry{{Key: old.Key, Value: []byte("sold"), Version: 2}})
+			follower := tables["follower"]
+			if !follower.Agrees(&w) {
+				continue
+			}
+			follower.ApplyWrite(&w)
+			var sum Digest
+			for e := range follower.All() {
+				sum += follower.hasher.Digest(e)
+			}
+			if follower.Digest() != sum {
+				t.Errorf("with byte %d of the %s's old record damaged, the follower's keys lack its digest", at, damaged)
+			}
 		}
 	}
 }

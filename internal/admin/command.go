@@ -53,6 +53,8 @@ type InitRequest struct {
 	// comes from the founders' clocks.
 	LeastGeneration uint32 `json:"least_generation,omitzero"`
 	Restoring       uint64 `json:"restoring,string,omitzero"`
+	// Needs is about how much memory one copy of a backup's keys takes.
+	Needs int64 `json:"needs,omitzero"`
 	// LeastVersion is that of the cluster that a backup was taken from.
 	LeastVersion compat.Version `json:"least_version,omitzero"`
 	// Replaces lists the clusters that founders may have been in. The operator has given up their data.

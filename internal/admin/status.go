@@ -42,6 +42,8 @@ type Status struct {
 	LostZone string `json:"lost_zone,omitzero"`
 	// HealingHeldBack is set while too many nodes are down for their peers to be replaced.
 	HealingHeldBack bool `json:"healing_held_back,omitzero"`
+	// HealingLacksRoom says why the peers of the nodes that are down or leaving cannot all be replaced, if so.
+	HealingLacksRoom string `json:"healing_lacks_room,omitzero"`
 	// ResumeAfter is a duration, and ResumeWithMajority is "true" or "false". Either may be TurningOff instead,
 	// and then ResumeUnheard names the nodes that are not known to have heard.
 	ResumeWithMajority string   `json:"resume_with_majority"`
@@ -176,6 +178,9 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 		nodes: map[quorum.NodeID]*NodeStatus{}, lost: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
 		heard: map[quorum.NodeID]bool{},
 		leads: map[quorum.EnsembleID]leadBy{}, unsettled: map[peer]unsettled{}, outages: map[string]*Outage{},
+	}
+	if err := root.HealingLacksRoom(state); err != nil {
+		a.HealingLacksRoom = err.Error()
 	}
 	for _, r := range reports {
 		a.index(r)

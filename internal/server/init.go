@@ -17,6 +17,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
@@ -74,6 +75,9 @@ func (s *server) initCluster(ctx context.Context, req admin.InitRequest) (admin.
 		}
 	}
 	genesis, err := root.Genesis(settings, founders)
+	if err == nil && req.Needs > 0 {
+		err = root.CheckRestore(genesis, req.Needs, core.Overfills)
+	}
 	if err != nil {
 		return admin.InitResult{}, rpc.Refuse("%v", err)
 	}

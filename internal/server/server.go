@@ -197,7 +197,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		s.Log.Warn("holds may end late after this process restarts: give --runtime-dir a directory in memory", "why", err)
 	}
 	s.self = meta.Node{
-		ID: s.dir.ID, Name: cfg.Name, Zone: cfg.Zone, Versions: compat.Standing{Range: compat.Release},
+		ID: s.dir.ID, Name: cfg.Name, Zone: cfg.Zone, Versions: compat.Standing{Range: compat.Release}, Room: meta.Room{Limit: cfg.MemoryLimit},
 		ClientAddr: cfg.Advertise.Client(), PeerAddr: cfg.Advertise.Peer(), HTTPAddr: cfg.Advertise.HTTP(),
 	}
 	if s.listeners, err = listen(cfg.Listen, s.Credentials, s.shares, cfg.Log); err != nil {

@@ -12,6 +12,8 @@ var zoneBugs = []mutant{
 		[]edit{{"protocol/meta", "s.InLeadersZone(m) == inZone &&", "inZone &&"}}},
 	{"only-the-preferred-brings-leaders-home", "leaders stay outside their zone until the very node that is preferred is back",
 		[]edit{{"protocol/ensemble", "state.InLeadersZone(id) && !state.InLeadersZone(self)", "state.InLeadersZone(id) && false"}}},
+	{"plans-ignore-room", "healing fills the other nodes past their limits",
+		[]edit{{"protocol/root", "Room: rooms.of(n)", "Room: rooms.of(new(meta.Node))"}}},
 	{"hot-leaders-stay", "the root ignores offers of hot ensembles",
 		[]edit{{"protocol/root", "r.recordOffers(d)", ""}}},
 	{"hot-ensembles-swing", "an ensemble moves to any cooler node, although that is then the hotter",

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
@@ -139,6 +140,30 @@ func TestLeadersKeepToTheirZoneWhileItIsUp(t *testing.T) {
 		for _, n := range s.zoneNodes("a") {
 			n.boot()
 			s.await("the zone leads again", settled)
+		}
+	})
+}
+
+func TestHealingLeavesRoomForTheSale(t *testing.T) {
+	t.Parallel()
+	p := fleetOf(4, 3, 32)
+	p.healAfter, p.memoryLimit = 2*time.Second, 8<<20
+	tell(t, p, func(s *story) {
+		s.settle()
+		for _, l := range s.ledgers[1:] {
+			n, fill := s.leader(l.id), &kv.Request{Op: bulk{count: 190, value: make([]byte, 1000)}, Finish: func(kv.Outcome, quorum.NodeID) {}}
+			n.step(func() { n.takeOn(l.id, fill) })
+			s.pass(s.lease / 2)
+		}
+		s.pass(3 * time.Second)
+		dead := s.nodes[0]
+		peers := s.peersOn(dead)
+		s.refused(root.Drain(dead.name), "no room")
+		dead.crash()
+		s.pass(20 * time.Second)
+		s.require(s.peersOn(dead) < peers && root.HealingLacksRoom(s.latest) != nil, "%d of %d peers are left, and nothing says why", s.peersOn(dead), peers)
+		for _, n := range s.nodes[1:] {
+			s.require(n.core.Stats().KeyBytes < p.memoryLimit, "%v holds %d bytes", n, n.core.Stats().KeyBytes)
 		}
 	})
 }

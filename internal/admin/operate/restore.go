@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // RestoreOptions are the flags of tutti restore.
@@ -31,6 +32,9 @@ func (o RestoreOptions) request(b *backup.Backup) admin.InitRequest {
 	req := o.InitRequest
 	req.Ensembles, req.Peers = cmp.Or(req.Ensembles, b.Ensembles), cmp.Or(req.Peers, b.Peers)
 	req.LeastGeneration, req.Restoring = b.LeastGeneration(), b.ID()
+	for _, f := range b.Files {
+		req.Needs += int64(table.NeedsOfMany(f.Keys, f.Bytes))
+	}
 	if saved := b.Settings; saved != nil {
 		req.LeastVersion = saved.Version
 		inherit(o, "lease", &req.Lease, saved.Lease)

@@ -151,6 +151,9 @@ func (o Operator) printSummary(s *admin.Status) {
 	if s.LostZone != "" {
 		o.say("             zone %s is LOST, and the others stand in for it as far as they may; its peers move back when it returns", s.LostZone)
 	}
+	if s.HealingLacksRoom != "" {
+		o.say("             healing STOPS SHORT, because %s", s.HealingLacksRoom)
+	}
 	if s.HealingHeldBack {
 		o.say("             healing is HELD BACK, since at least three nodes and a fifth of all are down; start them again")
 	}

@@ -31,6 +31,7 @@ type reporter struct {
 	// askedRootAt is when the root's leader was last asked to check its links.
 	askedRootAt mono.Time
 	hearsay     hearsay
+	gauge       roomGauge
 	// overfullSince is the first of the repeats that have all found the node overfull, or zero.
 	overfullSince mono.Time
 }
@@ -78,6 +79,9 @@ func (r *reporter) tickReports() {
 		self := state.Node(c.cfg.Self)
 		report.Overfull = r.staysOverfull(self != nil && self.Overfull)
 		report.RoomChanged = self != nil && self.Overfull != report.Overfull
+		if self != nil {
+			report.Room = r.gauge.news(c, self.Room)
+		}
 		report.Aside = env.Health.Aside
 		report.AsideChanged = self != nil && self.Aside != report.Aside
 		if own := c.cfg.Gate.Standing(); self != nil && self.Versions != own {

@@ -22,6 +22,8 @@ type Report struct {
 	Lost quorum.List
 	// RoomChanged says that the node's own record is wrong about Overfull.
 	RoomChanged, Overfull bool
+	// Room is zero unless the node's own record is far out about that.
+	Room Room
 	// AsideChanged says the same of Aside.
 	AsideChanged, Aside bool
 	// Versions is zero unless the node's own record is wrong about them.
@@ -50,7 +52,7 @@ type Offer struct {
 
 // Empty reports whether there is nothing to record.
 func (r Report) Empty() bool {
-	return len(r.Leads)+len(r.Offers)+len(r.Silent)+len(r.Lost) == 0 && !r.RoomChanged && !r.AsideChanged && r.Versions == compat.Standing{}
+	return len(r.Leads)+len(r.Offers)+len(r.Silent)+len(r.Lost) == 0 && !r.RoomChanged && !r.AsideChanged && r.Room == Room{} && r.Versions == compat.Standing{}
 }
 
 // Append encodes r.
@@ -66,7 +68,7 @@ func (r Report) Append(b []byte) []byte {
 	for _, o := range r.Offers {
 		b = codec.AppendFixed(codec.AppendUint(codec.AppendInt(b, o.Ensemble), o.Seen), o.To)
 	}
-	return b
+	return r.Room.append(b)
 }
 
 // ReadReport decodes what Report.Append wrote.
@@ -80,5 +82,6 @@ func ReadReport(r *codec.Reader) Report {
 	for range r.Count(smallestOffer) {
 		rep.Offers = append(rep.Offers, Offer{ReadEnsembleID(r), Revision(r.Uint()), quorum.NodeID(r.Fixed())})
 	}
+	rep.Room = readRoom(r)
 	return rep
 }

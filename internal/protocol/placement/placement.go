@@ -38,8 +38,8 @@ type Node struct {
 	Role Role
 	// Slow makes an open node the last resort for a seat that must be filled, and Rebalance gives it no other. Found ignores it.
 	Slow bool
-	// Room is how many peers it can hold, or zero if there is no limit.
-	Room int
+	// Room is how many peers it can hold, or nil if there is no limit. No plan but Found gives it one beyond that.
+	Room *int
 }
 
 func (n Node) leaves() bool { return n.Role == Leaving || n.Role == Gone }
@@ -70,7 +70,7 @@ func (f Fleet) Repair(lists []quorum.List) []quorum.List {
 	p.replaceAway()
 	p.vacateLeavers()
 	p.fill()
-	return p.lists(lists)
+	return p.withinRoom(lists)
 }
 
 // Shorten takes out of the lists that are too long the members that are least needed, and changes nothing else.
@@ -89,7 +89,7 @@ func (f Fleet) Rebalance(lists []quorum.List) []quorum.List {
 	p := newPlanner(f, lists, f.zoneRule(false))
 	p.sparesSlow, p.awaitsSlow = true, true
 	p.rebalance()
-	return p.lists(lists)
+	return p.withinRoom(lists)
 }
 
 // Owed returns the slow nodes to which Rebalance will give peers once they are well.
@@ -123,10 +123,10 @@ func (p *planner) rebalance() {
 	p.even()
 }
 
-// Spread repairs one list, which may be empty, and spreads it over as many zones as it can.
+// Spread repairs one list, which may be empty, and spreads it over as many zones as it can. It takes no room.
 func (f Fleet) Spread(list quorum.List) quorum.List {
 	lists := []quorum.List{list}
-	p := newPlanner(f, lists, f.zoneRule(true))
+	p := newPlanner(f.Unlimited(), lists, f.zoneRule(true))
 	p.sparesSlow = true
 	p.replaceAway()
 	p.vacateLeavers()

@@ -83,7 +83,10 @@ func newPlanner(f Fleet, lists []quorum.List, rule zoneRule) *planner {
 			zones[node.Zone] = len(zones)
 		}
 		h := &host{Node: node, index: i, zone: zones[node.Zone], shared: shared[i*n : (i+1)*n],
-			zoneLimit: rule.limitOf(node.Zone), inLeadersZone: node.Zone == rule.leaders, most: cmp.Or(node.Room, len(lists))}
+			zoneLimit: rule.limitOf(node.Zone), inLeadersZone: node.Zone == rule.leaders, most: len(lists)}
+		if node.Room != nil {
+			h.most = *node.Room
+		}
 		p.hosts, byID[h.ID] = append(p.hosts, h), h
 		if h.Role == Open {
 			p.open = append(p.open, h)

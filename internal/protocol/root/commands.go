@@ -161,8 +161,23 @@ func retire(name string, state meta.NodeState) Command {
 		if err := checkZone(d.State, s.Cluster.Zoning, n.Zone); err != nil && n.State == meta.Active {
 			return nil, fmt.Errorf("without %s, %w; join another node there first, or change that setting", name, err)
 		}
+		if s.Ensemble(0) != nil && n.State == meta.Active {
+			if err := lacksRoomToReplace(d.State, fleet(d.State, nil), departed(d.State)); err != nil {
+				return nil, fmt.Errorf("%s stays, because %w", name, err)
+			}
+		}
 		return []meta.Record{changed}, nil
 	})
+}
+
+// departed lists the nodes that are not active.
+func departed(s *meta.State) (ids quorum.List) {
+	for _, n := range s.Nodes() {
+		if n.State != meta.Active && n.State != meta.Removed {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
 }
 
 // Undrain calls off a drain or a removal. The node keeps the peers that it still has, and

@@ -324,7 +324,7 @@ func (r *Root) removeEmptyNodes(d *draft) {
 		// A wiped node reports its loss just before it joins. Ending its removal in between would
 		// let it join as a new, active node.
 		awaitsReplacement := n.ReplacementState == meta.Leaving && r.health.bequests[n.ID] != 0
-		if departing(n) && !awaitsReplacement && !holdsAny(d.State, n.ID) {
+		if departing(n) && !awaitsReplacement && !standsIn(d.State, n) && !holdsAny(d.State, n.ID) {
 			removed = append(removed, withState(n, meta.Removed))
 		}
 	}

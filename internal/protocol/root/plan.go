@@ -68,6 +68,7 @@ func founded(id quorum.EnsembleID, list quorum.List, preferred quorum.NodeID, ge
 // plans onto one is called off by the fixer.
 func fleet(s *meta.State, h *health) placement.Fleet {
 	f := placement.Fleet{Peers: s.Cluster.Peers, Zoning: s.Cluster.Zoning}
+	rooms := roomsOf(s)
 	if h != nil {
 		f.LostZone = GivenUpZone(s)
 	}
@@ -89,7 +90,7 @@ func fleet(s *meta.State, h *health) placement.Fleet {
 		case f.LostZone != "" && n.Zone == f.LostZone:
 			role = placement.Fixed // Or the few that are left there would get the peers of all.
 		}
-		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role, Slow: n.Aside})
+		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role, Slow: n.Aside, Room: rooms.of(n)})
 	}
 	return f
 }
@@ -336,6 +337,8 @@ func newFixer(s *meta.State, h *health) *fixer {
 		switch heir := named(s, n.Name); {
 		case heir.State == meta.Active && mayReturn(heir, h):
 			fix.absentHeirs[n.ID] = heir.ID
+		case standsIn(s, heir) && !mayReturn(heir, h) && !heir.Overfull:
+			fix.heirs[n.ID] = heir.ID
 		case !open(heir):
 		case heir.Zone == n.Zone:
 			fix.heirs[n.ID] = heir.ID
@@ -343,7 +346,20 @@ func newFixer(s *meta.State, h *health) *fixer {
 			fix.rezoned = append(fix.rezoned, n.ID)
 		}
 	}
+	for _, heir := range fix.heirs {
+		delete(fix.unfit, heir)
+	}
 	return fix
+}
+
+// standsIn reports whether a node that is to go must first take the peers of a lost one of its name, since too few others remain.
+func standsIn(s *meta.State, heir *meta.Node) bool {
+	active, succeeds := 0, false
+	for _, n := range s.Nodes() {
+		active += rank(n.State == meta.Active)
+		succeeds = succeeds || n.State == meta.Lost && n.Name == heir.Name
+	}
+	return (heir.State == meta.Draining || heir.State == meta.Leaving) && succeeds && active < s.Cluster.Peers
 }
 
 // inherit returns the list with each lost node's place given to its heir.

@@ -52,6 +52,8 @@ type Root struct {
 	lost  map[quorum.NodeID]bool
 	// overfull has the nodes that have reported a change of their room.
 	overfull map[quorum.NodeID]bool
+	// rooms is the same for its size.
+	rooms map[quorum.NodeID]meta.Room
 	// aside is the same for being set aside.
 	aside map[quorum.NodeID]bool
 	// versions is the same for releases and stamps.
@@ -72,6 +74,7 @@ func New(now mono.Time) *Root {
 	return &Root{
 		now: now, due: now, mustPlan: true, versions: map[quorum.NodeID]compat.Standing{},
 		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{}, overfull: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
+		rooms:  map[quorum.NodeID]meta.Room{},
 		offers: offers{map[quorum.EnsembleID]meta.Offer{}, map[quorum.NodeID]taking{}},
 		health: health{watches: map[quorum.NodeID]watch{}, bequests: map[quorum.NodeID]mono.Time{},
 			shunned: map[quorum.NodeID]mono.Time{}, stalled: map[quorum.EnsembleID]bool{}},
@@ -99,6 +102,9 @@ func (r *Root) Report(now mono.Time, from quorum.NodeID, rep meta.Report) {
 	}
 	if rep.RoomChanged {
 		r.overfull[from] = rep.Overfull
+	}
+	if rep.Room != (meta.Room{}) {
+		r.rooms[from], r.due = rep.Room, min(r.due, now)
 	}
 	if rep.AsideChanged {
 		r.aside[from] = rep.Aside
@@ -155,6 +161,7 @@ func (r *Root) Decide(now mono.Time, s *meta.State, hears func(quorum.NodeID) bo
 	// Losses come first, because a command to give up data depends on them.
 	r.recordLost(d)
 	r.recordRoom(d)
+	r.recordSizes(d)
 	r.recordAside(d)
 	r.recordVersions(d)
 	r.runCommands(d)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/placement"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -32,6 +33,10 @@ func SetZoning(peersIn *meta.Quotas, leadersIn *string) Command {
 		d.put(c)
 		lists := append(destinations(s), destination(s.Ensemble(quorum.Root)))
 		if c.PeersIn != s.Cluster.PeersIn || slices.ContainsFunc(lists, d.Misplaced) {
+			misplaced := func(list quorum.List) int { return rank(d.Misplaced(list)) }
+			if err := lacksRoom(d.State, fleet(d.State, nil), placement.Fleet.Rebalance, misplaced); err != nil {
+				return nil, fmt.Errorf("nothing has changed, because %w", err)
+			}
 			records, err := rebalance(d.State)
 			return append(records, c), err
 		}

@@ -16,6 +16,9 @@ func (t *Table) Needs() int {
 	return t.needs + min(t.keys, 1)*spareOfOnePage
 }
 
+// NeedsOfMany returns about what Needs comes to for so many keys of one size, given the bytes in them and their values together.
+func NeedsOfMany(keys, bytes int) int { return keys * needsOf(0, bytes/max(keys, 1)) }
+
 func needsOf(keyBytes, valueBytes int) int {
 	// perKey is for its numbers, its slot and its share of a page.
 	const perKey = 26

@@ -19,19 +19,25 @@ Only the last option was built.
 | Neighbours save a count that lasts through restarts | An old disk that runs for a while counts past the record. This is the planted bug `veto-by-counting`. |
 | Each vote carries the voter's history, and its records of the others | That is some hundred bytes more in each of 4,096 elections. A neighbour would still have to know when it may replace its record. |
 | A record for each ensemble | A disk goes back as a whole, so one ensemble's evidence is good for all. |
-| **A position that names its run; the node judges its own disk** | Chosen. It lives in heartbeats, and an election sees one bit and one short list. |
+| **A position that names its run; the node judges its own disk** | Chosen. It lives in heartbeats, and an election sees two bits. |
 
 Three things were wrong in the first sketch, and each has a story in `lab/sim/veto_test.go`.
 
 - **Evidence must outlast a second power cut.** A neighbour that saves the old disk's new run has forgotten why it was old. So it waits until the heartbeats say that
   the verdict is on that disk, and the node keeps the verdict until every peer's proof is.
 - **Saving a neighbour's position is a save.** If it advanced the node's own position, two idle nodes would keep each other syncing for ever.
-- **A witness may vote without being heard.** If C and D cannot hear each other, E could count both. So a vote lists the members that have had their say.
+- **A witness may vote without being heard.** If C and D cannot hear each other, E could count both. So a peer offers its disk only once a quorum have had their say.
 
 A node saves the book at most once in a lease, and its neighbour does the same. So an old disk that lacks less than about two leases and a heartbeat, or 0.75 s, is not noticed.
 That is the very loss of a disk that lies about its syncs. Saving with every batch would narrow the gap to one heartbeat, but never close it, and would cost a record in each.
 
 The cost is about 25 bytes in a heartbeat, and up to three more syncs a second on a node that is nearly idle. An idle one makes none.
+
+## What an independent test found
+
+- **A crash loop outran the veto.** A disk remembers 32 runs, and a position from before those had been given the benefit of the doubt. After 31 starts alone, an old disk lost a sale. Such a position now counts as a veto. The price is a false one from a neighbour that has missed 32 restarts, which lasts until the node's peers are proven.
+- **A further voter could undo an election.** The first rule wanted each voter to have heard from every other. With five peers up and three links cut, nobody was elected, though three were fully linked. A quorum's say protects as much as if the rest were dark.
+- **A neighbour that hears a node, but is not heard by it, keeps its old evidence and saves no new.** That would need a list of positions for each neighbour, and was not built. The assumption now speaks of working links.
 
 ## What a veto stops
 

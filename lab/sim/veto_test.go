@@ -82,7 +82,7 @@ func TestAnOldDiskIsVetoed(t *testing.T) {
 		},
 		"though it has since run more often than its neighbours saw": func(s *story, old *node, _ []*node) {
 			alone := s.drop(touching(old))
-			for range 5 {
+			for range 40 {
 				old.boot()
 				s.pass(s.leases(2))
 				old.crash()
@@ -137,6 +137,17 @@ func TestAVoterThatCannotBeHeardKeepsItsVeto(t *testing.T) {
 		s.drop(between(c, d))
 		bootAll(c, d, e)
 		s.never(3*majorityLeases, "an old disk completes a majority", s.served)
+	})
+}
+
+// No peer reaches all the others, but A, B and C reach each other.
+func TestAMajorityResumesBesidePeersWithBadLinks(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, withMajority(), 5, func(s *story, cast []*node) {
+		s.drop(between(cast[3], cast[0], cast[1]))
+		s.drop(between(cast[4], cast[2]))
+		s.powerCut(cast)
+		s.require(s.within(s.leases(majorityLeases+12), s.served), "a majority does not resume")
 	})
 }
 

@@ -28,7 +28,7 @@ func newLineageKeeper(c *Core, disk lineage.Record) lineageKeeper {
 
 func (k *lineageKeeper) hear(from quorum.NodeID, n lineage.Note) {
 	if k.book.Hear(from, n) {
-		k.core.cfg.Log.Warn("this node's disk is an old copy: a neighbour has seen it get further, so it counts for less until it has caught up", "neighbour", from)
+		k.core.cfg.Log.Warn("this node's disk seems to be an old copy: a neighbour has seen it get further than it remembers, so it counts for less until it has caught up", "neighbour", from)
 		k.saveAt = 0
 	}
 }

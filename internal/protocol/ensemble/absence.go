@@ -79,28 +79,22 @@ type Consent struct {
 	Excuses bool
 	// Old is set if the voter is unproven, and its disk is known to be an old copy.
 	Old bool
-	// Cleared is empty unless a majority may resume. It then has the members that have no veto left to cast on the voter's disk.
-	Cleared quorum.List
+	// Trusts lets a majority resume. An unproven voter says so only once a quorum have had their say on its disk.
+	Trusts bool
 }
 
 func (p *Peer) consent() Consent {
 	env := p.env
-	c := Consent{Excuses: env.ResumeAfter > 0, Old: !p.proven && env.Lineage.Old()}
-	for _, id := range p.members {
-		if env.TrustsDisks && (p.proven || id == env.Self || env.Lineage.Heard(id)) {
-			c.Cleared = append(c.Cleared, id)
-		}
-	}
-	return c
+	heard := func(_ int, id quorum.NodeID) bool { return id == env.Self || env.Lineage.Heard(id) }
+	return Consent{Excuses: env.ResumeAfter > 0, Old: !p.proven && env.Lineage.Old(),
+		Trusts: env.TrustsDisks && (p.proven || p.rule.Met(p.membersWhere(heard)))}
 }
 
 func (c Consent) append(b []byte) []byte {
-	return c.Cleared.Append(codec.AppendBool(codec.AppendBool(b, c.Excuses), c.Old))
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(b, c.Excuses), c.Old), c.Trusts)
 }
 
-func readConsent(r *codec.Reader) Consent {
-	return Consent{r.Bool(), r.Bool(), quorum.ReadList(r, 2*quorum.MaxPeers)}
-}
+func readConsent(r *codec.Reader) Consent { return Consent{r.Bool(), r.Bool(), r.Bool()} }
 
 func (p *Peer) membersUp() quorum.Set {
 	return p.membersWhere(func(_ int, id quorum.NodeID) bool { return p.env.neighbour(id).Up })

@@ -353,12 +353,9 @@ func (c *campaign) votes(ballots map[quorum.NodeID]ballot, counts func(ballot) b
 		if b.consent.Excuses && waitIsOver {
 			v.Excusing = v.Excusing.With(i)
 		}
-	}
-	if waitIsOver {
-		v.Trusting = p.membersWhere(func(_ int, id quorum.NodeID) bool {
-			unheard := p.membersWhere(func(_ int, other quorum.NodeID) bool { return !ballots[id].consent.Cleared.Has(other) })
-			return unheard&v.Given == 0
-		})
+		if b.consent.Trusts && waitIsOver {
+			v.Trusting = v.Trusting.With(i)
+		}
 	}
 	return v
 }

@@ -18,22 +18,20 @@ import (
 
 // Position is a moment in the life of a disk. The zero Position is on every disk.
 type Position struct {
-	// Run counts the starts of a node on this disk, from one, and Boot tells apart two copies that have started as often.
-	Run  uint64
+	// Boot is that of a run of the node, and Step rises as that run saves.
 	Boot quorum.Boot
-	// Step rises as the run saves.
 	Step uint64
 }
 
 func (p Position) append(b []byte) []byte {
-	if b = codec.AppendUint(b, p.Run); p.Run == 0 {
+	if b = codec.AppendBool(b, p.Boot != 0); p.Boot == 0 {
 		return b
 	}
 	return codec.AppendUint(codec.AppendFixed(b, p.Boot), p.Step)
 }
 
 func readPosition(r *codec.Reader) (p Position) {
-	if p.Run = r.Uint(); p.Run != 0 {
+	if r.Bool() {
 		p.Boot, p.Step = quorum.Boot(r.Fixed()), r.Uint()
 	}
 	return p
@@ -53,7 +51,7 @@ func (n Note) Append(b []byte) []byte { return n.Heeded.append(n.Seen.append(n.O
 // ReadNote decodes what Note.Append wrote.
 func ReadNote(r *codec.Reader) Note { return Note{readPosition(r), readPosition(r), readPosition(r)} }
 
-// keptRuns is how many runs a disk remembers. A neighbour that has missed them all has no say.
+// keptRuns is how many runs a disk remembers. What a neighbour has seen before those counts as a veto, since nothing shows otherwise.
 const keptRuns = 32
 
 // Record is what a node keeps on its disk.
@@ -65,12 +63,9 @@ type Record struct {
 	seen map[quorum.NodeID]Position
 }
 
-// Has reports whether the disk has got as far as a position, or cannot tell.
+// Has reports whether the disk is known to have got as far as a position.
 func (r Record) Has(p Position) bool {
-	if p.Run == 0 || len(r.runs) > 0 && p.Run < r.runs[0].Run {
-		return true
-	}
-	return slices.ContainsFunc(r.runs, func(end Position) bool { return end.Boot == p.Boot && end.Step >= p.Step })
+	return p.Boot == 0 || slices.ContainsFunc(r.runs, func(end Position) bool { return end.Boot == p.Boot && end.Step >= p.Step })
 }
 
 // Seen returns how far a neighbour's disk is known to have got.
@@ -132,7 +127,7 @@ func Open(disk Record, boot quorum.Boot) *Book {
 	b := &Book{unsaved: true, heard: map[quorum.NodeID]bool{}}
 	earlier := disk.runs[max(0, len(disk.runs)-keptRuns+1):]
 	b.notes = Notes{
-		Record: Record{slices.Concat(earlier, []Position{{Run: disk.own().Run + 1, Boot: boot}}), disk.old, map[quorum.NodeID]Position{}},
+		Record: Record{slices.Concat(earlier, []Position{{Boot: boot}}), disk.old, map[quorum.NodeID]Position{}},
 		heeded: map[quorum.NodeID]Position{},
 	}
 	maps.Copy(b.notes.seen, disk.seen)
@@ -149,7 +144,7 @@ func (b *Book) Heard(id quorum.NodeID) bool { return b.heard[id] }
 func (b *Book) Hear(from quorum.NodeID, n Note) (veto bool) {
 	own := &b.notes
 	b.heard[from] = true
-	if n.Seen.Boot == own.own().Boot || n.Seen.Run == 0 {
+	if n.Seen.Boot == own.own().Boot || n.Seen.Boot == 0 {
 		delete(own.heeded, from)
 	} else if own.heeded[from] != n.Seen {
 		own.heeded[from], b.unsaved = n.Seen, true
@@ -161,7 +156,7 @@ func (b *Book) Hear(from quorum.NodeID, n Note) (veto bool) {
 	// What was seen of another run is evidence, and is kept until the neighbour's disk has the verdict on it.
 	seen := own.seen[from]
 	further := n.Own.Boot == seen.Boot && n.Own.Step > seen.Step
-	if further || n.Own.Boot != seen.Boot && n.Own.Run != 0 && (seen.Run == 0 || n.Heeded == seen) {
+	if further || n.Own.Boot != seen.Boot && n.Own.Boot != 0 && (seen.Boot == 0 || n.Heeded == seen) {
 		own.seen[from], b.unsaved = n.Own, true
 	}
 	return veto

@@ -70,7 +70,7 @@ type Votes struct {
 	// Excusing is the voters whose own copy of the settings lets them do without one peer. It is
 	// empty until that peer has been waited for.
 	Excusing Set
-	// Trusting is likewise those whose settings let a majority resume, and on whose disks every other voter has had its say.
+	// Trusting is likewise those whose settings let a majority resume, and on whose disks a quorum have had their say.
 	Trusting Set
 	// Old is the unproven voters whose disks are known to be old copies.
 	Old Set

@@ -24,6 +24,8 @@ type lane struct {
 	// piled is set while outbox has anything between steps.
 	piled atomic.Bool
 
+	inbox inbox
+
 	mu    sync.Mutex
 	core  *core.Lane
 	batch *store.Batch // the open one

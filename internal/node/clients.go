@@ -25,19 +25,11 @@ func (n *Node) LookUp(lookups []table.Lookup, pass kv.Pass, arrived mono.Time) {
 }
 
 // Prefetch prepares for requests that are about to be read or submitted.
-func (n *Node) Prefetch(hints []table.Hint) {
-	if !loopsTakeRequests {
-		n.core.Prefetch(hints)
-	}
-}
+func (n *Node) Prefetch(hints []table.Hint) { n.core.Prefetch(hints) }
 
 // Submit starts requests, those of each ensemble in order. Any later Read or Submit of their keys takes effect
 // after them. Even if there are none, it sends what an earlier call has held back.
 func (n *Node) Submit(requests []*kv.Request) {
-	if loopsTakeRequests && len(requests) > 0 && !requests[len(requests)-1].More {
-		n.offer(requests)
-		return
-	}
 	// A request may be reused as soon as it has finished.
 	more := len(requests) > 0 && requests[len(requests)-1].More
 	for requests = n.submitSome(requests); len(requests) > 0; requests = n.submitSome(requests) {

@@ -24,8 +24,6 @@ type lane struct {
 	// piled is set while outbox has anything between steps.
 	piled atomic.Bool
 
-	inbox inbox
-
 	mu    sync.Mutex
 	core  *core.Lane
 	batch *store.Batch // the open one

@@ -187,9 +187,7 @@ func Start(cfg Config) (*Node, error) {
 	n.running.Go(n.syncBatches)
 	n.running.Go(n.tick)
 	for _, l := range n.lanes {
-		l.inbox.wake = make(chan struct{}, 1)
 		n.running.Go(l.tick)
-		n.running.Go(l.loop)
 	}
 	n.running.Go(func() { n.heartbeats.run(n.closing) })
 	n.running.Go(n.watch)
@@ -265,11 +263,7 @@ func (n *Node) deliver(from quorum.NodeID, payload []byte) (rest []byte, err err
 			addressed |= 1 << i
 		}
 	}
-	if loopsTakeParcels {
-		n.offerParcels(from, sorter.Parcels)
-	} else {
-		n.lanes.visit(addressed, func(i int, l *lane) { l.core.Deliver(from, &sorter.Parcels[i]) })
-	}
+	n.lanes.visit(addressed, func(i int, l *lane) { l.core.Deliver(from, &sorter.Parcels[i]) })
 	sorter.Clear()
 	n.sorters.Put(sorter)
 	return rest, err

@@ -115,7 +115,11 @@ func (l *Lane) Deliver(from quorum.NodeID, p *Parcel) {
 	for i, h := range p.peers {
 		if p.prefetch(i); h != nil && !l.backlogged() {
 			h.mu.Lock()
-			l.release(h, h.ReceiveWrite(from, &p.writes[i]))
+			if tickBy := h.ReceiveWrite(from, &p.writes[i]); h.Backlog.Bytes() == 0 {
+				l.release(h, tickBy)
+			} else {
+				l.unlock(h, tickBy)
+			}
 		}
 	}
 	l.end()

@@ -95,12 +95,11 @@ func (w *Write) prefetch(step Step, t *Table, from, to int) {
 		return
 	}
 	appended := min(len(w.records), HintsPerRequest*usualRecord)
-	for i := from; i < min(len(w.notes)/noteBytes, to); i++ {
-		tag, _ := w.note(i)
+	for i := from; i < min(w.noted(), to); i++ {
 		if len(t.directory.many) > 0 {
 			appended = usualRecord
 		}
-		t.directory.prefetch(step, tag, true, appended)
+		t.directory.prefetch(step, w.note(i).tag(), true, appended)
 		appended = 0
 	}
 }

@@ -148,7 +148,7 @@ func (r *recorder) write(id quorum.EnsembleID, w *table.Write, after *ensemble.D
 
 // appendProgress appends what every write changes, apart from keys.
 func appendProgress(b []byte, d *ensemble.Durable) []byte {
-	return d.Clock.Append(codec.AppendFixed(codec.AppendUint(b, d.Mark.Seq), d.Backlog.Digest(&d.Keys)))
+	return d.Clock.Append(codec.AppendFixed(codec.AppendUint(b, d.Mark.Seq), d.Keys.Digest()))
 }
 
 func (r *recorder) key(id quorum.EnsembleID, e table.Entry) int {

@@ -77,9 +77,9 @@ func (p *Parcel) prefetch(next int) {
 			continue
 		}
 		if h := p.peers[i]; step == table.ToPeer {
-			h.prefetch(ensemble.ForBacklog)
-		} else if h != nil && step == table.Onward {
-			h.Backlog.Prefetch(&p.writes[i].Write)
+			h.prefetch(ensemble.ForWrite)
+		} else if h != nil && !h.Leads() {
+			p.writes[i].Write.Prefetch(step, &h.Keys)
 		}
 	}
 }

@@ -115,11 +115,7 @@ func (l *Lane) Deliver(from quorum.NodeID, p *Parcel) {
 	for i, h := range p.peers {
 		if p.prefetch(i); h != nil && !l.backlogged() {
 			h.mu.Lock()
-			if tickBy := h.ReceiveWrite(from, &p.writes[i]); h.Backlog.Bytes() == 0 {
-				l.release(h, tickBy)
-			} else {
-				l.unlock(h, tickBy)
-			}
+			l.release(h, h.ReceiveWrite(from, &p.writes[i]))
 		}
 	}
 	l.end()

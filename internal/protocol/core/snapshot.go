@@ -24,7 +24,6 @@ func (s *Syncs) Snapshot(disk Disk, from snapshot.Cursor, bytes int) snapshot.Cu
 			if h := s.core.peer(id); h != nil {
 				h.mu.Lock()
 				if h.View.Version != 0 {
-					h.Backlog.ApplyTo(&h.Keys)
 					use(&h.Durable)
 				}
 				h.mu.Unlock()

@@ -30,8 +30,6 @@ type Durable struct {
 	// Draft is what a repair has so far made of Keys, or nil. Only a peer with a mark has one.
 	Draft *table.Table
 	Mark  Mark
-	// Backlog is a trial. It has the writes that Keys lacks, which a follower applies several at a time.
-	Backlog table.Backlog
 	// Clock belongs to Mark: by it, no duration in Keys ends early. A Draft has none.
 	Clock elapsed.Clock
 	View  quorum.View
@@ -124,7 +122,6 @@ func (p *Peer) Members() quorum.List {
 
 // Learn takes in the ensemble's record from the metadata.
 func (p *Peer) Learn(rec *meta.Ensemble) {
-	p.Backlog.ApplyTo(&p.Keys)
 	if rec.Preferred != p.preferred {
 		// An operator or the planner has just made this choice, and is waiting for it.
 		p.turns.Forgive()
@@ -138,7 +135,6 @@ func (p *Peer) Learn(rec *meta.Ensemble) {
 
 // Receive handles a message, and returns by when Tick must be called.
 func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
-	p.Backlog.ApplyTo(&p.Keys)
 	if m.isProbe() {
 		p.Watchdog.onProbe(from, m)
 		return mono.Never
@@ -179,7 +175,6 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 // must next be called, which is never for an idle ensemble. It must also be called after
 // Learn, and whenever the Env's health or neighbours change.
 func (p *Peer) Tick() mono.Time {
-	p.Backlog.ApplyTo(&p.Keys)
 	due := mono.Never
 	p.absence.tick(p)
 	if p.lead != nil {

@@ -14,7 +14,6 @@ const (
 	ForWrite
 	ForAck
 	ForTick
-	ForBacklog
 )
 
 // PrefetchSelf starts loading the part of the peer that a call will use. It reads nothing, and so may overlap with any call.
@@ -27,10 +26,6 @@ func (p *Peer) PrefetchSelf(use Use) {
 		prefetch.Range(&p.Mark, &p.View)
 	case use == ForWrite:
 		prefetch.ToWrite(&p.env, &p.Durable)
-	case use == ForBacklog:
-		prefetch.ToWrite(&p.env, &p.proven)
-		prefetch.ToWrite(&p.copier, &p.absence)
-		prefetch.ToWrite(&p.Promised, &p.View.Version)
 	case use == ForAck:
 		prefetch.Range(&p.env, &p.View.Version)
 	}

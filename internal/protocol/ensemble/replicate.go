@@ -126,7 +126,7 @@ func (p *Peer) onWrite(m *WriteMessage) {
 		p.suspendRepair(m.Epoch)
 	}
 	// A damaged write counts as lost. Applied, it would give this peer the leader's mark without its keys.
-	damaged := !sitsOut && p.Mark == Mark{m.Epoch, m.Seq - 1} && !p.Backlog.Agrees(&p.Keys, &m.Write)
+	damaged := !sitsOut && p.Mark == Mark{m.Epoch, m.Seq - 1} && !p.Keys.Agrees(&m.Write)
 	if sitsOut || damaged || p.Mark.Epoch != m.Epoch || p.sealer.epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
 		if p.repairsFrom(m.Epoch) {
 			p.draftWrite(m)
@@ -169,10 +169,7 @@ func (m *WriteMessage) applyTo(p *Peer, clock elapsed.Clock) {
 		p.draftAlong(m.Write.Changes()...)
 	}
 	// Only a leader lends its keys to anybody beyond the call in hand.
-	const batchBytes = 2 << 10
-	if p.Backlog.Add(&p.Keys, &m.Write); p.Backlog.Bytes() >= batchBytes || p.Draft != nil {
-		p.Backlog.ApplyTo(&p.Keys)
-	}
+	p.Keys.ApplyWrite(&m.Write)
 	m.save(p, clock)
 }
 

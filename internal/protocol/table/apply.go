@@ -12,7 +12,7 @@ func (t *Table) Apply(change Entry) {
 }
 
 // put is Apply for a record that is not large. Only ApplyWrite sets reuse.
-func (t *Table) put(r record, hash uint64, reuse bool) (replaced bool) {
+func (t *Table) put(r record, hash uint64, reuse bool) {
 	p, i, found := t.locate(tagOf(hash), r.key())
 	var difference Digest
 	if r.version() != 0 {
@@ -22,7 +22,6 @@ func (t *Table) put(r record, hash uint64, reuse bool) (replaced bool) {
 		difference -= p.digestAt(p.slots[i], &t.hasher, hash)
 	}
 	t.putAt(p, i, found, r, tagOf(hash), difference, reuse)
-	return found
 }
 
 // locate begins a change. It returns the page of a key, and where its slot is or belongs.
@@ -52,7 +51,7 @@ func (t *Table) putAt(p *page, i int, found bool, r record, at tag, difference D
 	t.settle(p, difference, borrowed, reuse)
 }
 
-func (t *Table) putLarge(e *Entry, hash uint64) (replaced bool) {
+func (t *Table) putLarge(e *Entry, hash uint64) {
 	p, i, found := t.locate(tagOf(hash), e.Key)
 	old, s, difference := gap, gap, Digest(0)
 	if found {
@@ -67,7 +66,6 @@ func (t *Table) putLarge(e *Entry, hash uint64) (replaced bool) {
 	}
 	p.replace(i, old, s)
 	t.settle(p, difference, p.borrowed, false)
-	return found
 }
 
 // vacate lets go of the entry of a slot, and returns that. The index cannot be searched until it has been replaced.

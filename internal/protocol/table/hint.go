@@ -95,11 +95,12 @@ func (w *Write) prefetch(step Step, t *Table, from, to int) {
 		return
 	}
 	appended := min(len(w.records), HintsPerRequest*usualRecord)
-	for i := from; i < min(w.noted(), to); i++ {
+	for i := from; i < min(len(w.notes)/noteBytes, to); i++ {
+		tag, _ := w.note(i)
 		if len(t.directory.many) > 0 {
 			appended = usualRecord
 		}
-		t.directory.prefetch(step, w.note(i).tag(), true, appended)
+		t.directory.prefetch(step, tag, true, appended)
 		appended = 0
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/prefetch"
 )
@@ -15,22 +13,15 @@ import (
 // every link, every log and every page.
 type Write struct {
 	records []byte
-	// notes, unless empty, spares a follower all hashing, and is what it checks the records by. It has the digest of the leader's table
-	// before the write, a note for each record, and a checksum of the records and of all that. No disk has them, so a start checks the digest.
+	// notes, unless empty, is what a follower checks the records by. It has the digest of the leader's table before the write, and then
+	// for each record its key's tag and how much it changed that digest. No disk has them, so a start checks the sum.
 	notes []byte
 }
 
-// A note has its key's tag, how much its record changed the digest, and whether that replaced another.
-type note []byte
-
 const (
-	digestBytes, checksumBytes = 8, 8
-	noteBytes                  = tagBits/8 + digestBytes + 1
+	digestBytes = 8
+	noteBytes   = tagBits/8 + digestBytes
 )
-
-func (n note) tag() tag           { return tag(binary.LittleEndian.Uint32(n)) }
-func (n note) difference() Digest { return Digest(binary.LittleEndian.Uint64(n[tagBits/8:])) }
-func (n note) replaces() bool     { return n[noteBytes-1] != 0 }
 
 // Make applies some changes, each to a different key, and has w hold them in the memory that it had.
 func (w *Write) Make(t *Table, changes []Entry) {
@@ -39,30 +30,24 @@ func (w *Write) Make(t *Table, changes []Entry) {
 		size += RecordOverhead + len(changes[i].Key) + len(changes[i].Value)
 	}
 	// Growing step by step would copy a large write several times, under a lane's lock.
-	w.records = slices.Grow(w.records[:0], size)
+	records, notes := slices.Grow(w.records[:0], size), codec.AppendFixed(w.notes[:0], t.digest)
 	for i := range changes {
-		w.records = changes[i].AppendRecord(w.records)
-	}
-	// This comes first, so that it covers the records for as long as the digest does.
-	ofRecords := xxh3.Hash(w.records)
-	notes := codec.AppendFixed(w.notes[:0], t.digest)
-	for i, r := range w.all() {
-		e, before, replaced := &changes[i], t.digest, false
+		e, at, before := &changes[i], len(records), t.digest
 		hash := t.hasher.hashOnce(e)
-		if e.isLarge() {
-			replaced = t.putLarge(e, hash)
+		if records = e.AppendRecord(records); e.isLarge() {
+			t.putLarge(e, hash)
 		} else {
-			replaced = t.put(r, hash, false)
+			t.put(records[at:], hash, false)
 		}
-		notes = codec.AppendBool(codec.AppendFixed(binary.LittleEndian.AppendUint32(notes, uint32(tagOf(hash))), t.digest-before), replaced)
+		notes = codec.AppendFixed(binary.LittleEndian.AppendUint32(notes, uint32(tagOf(hash))), t.digest-before)
 	}
-	w.notes = codec.AppendFixed(notes, xxh3.HashSeed(notes, ofRecords))
+	w.records, w.notes = records, notes
 }
 
-func (w *Write) note(i int) note { return w.notes[digestBytes+i*noteBytes:][:noteBytes] }
-
-// noted returns how many records have notes.
-func (w *Write) noted() int { return max(len(w.notes)-digestBytes-checksumBytes, 0) / noteBytes }
+func (w *Write) note(i int) (tag, Digest) {
+	note := w.notes[digestBytes+i*noteBytes:][:noteBytes]
+	return tag(binary.LittleEndian.Uint32(note)), Digest(binary.LittleEndian.Uint64(note[tagBits/8:]))
+}
 
 // Clear lets go of the memory of an unusually large write.
 func (w *Write) Clear() {
@@ -84,7 +69,7 @@ func (w *Write) Append(b []byte) []byte {
 func (w *Write) Read(r *codec.Reader) {
 	notes := r.Bytes()
 	count := w.ReadRecords(r, r.Bytes())
-	if r.Require(len(notes) == digestBytes+count*noteBytes+checksumBytes); r.Err() == nil {
+	if r.Require(len(notes) == digestBytes+count*noteBytes); r.Err() == nil {
 		w.notes = notes
 	}
 }
@@ -127,33 +112,38 @@ func (w *Write) Changes() (changes []Entry) {
 // Agrees reports whether a write would make this table equal to its leader's. It would not if the two differed
 // before, or if a record has been damaged since the leader hashed it.
 func (t *Table) Agrees(w *Write) bool {
-	if !w.beginsAt(t) || !w.isIntact() {
+	if !w.beginsAt(t) {
 		return false
 	}
 	for i, r := range w.all() {
 		w.prefetchRest(t, i)
-		// Damage to the rest of an old record goes with it, but one whose key is damaged would stay.
-		if n := w.note(i); n.replaces() && !t.has(n.tag(), r.key()) {
+		var e Entry
+		r.read(&e)
+		hash := t.hasher.Hash(e.Key)
+		tag, difference := w.note(i)
+		if !e.Deletes() {
+			difference -= t.hasher.digest(&e, hash)
+		}
+		if tag != tagOf(hash) || difference+t.digestOfKey(e.Key, hash) != 0 {
 			return false
 		}
 	}
 	return true
 }
 
-func (w *Write) isIntact() bool {
-	end := len(w.notes) - checksumBytes
-	return binary.LittleEndian.Uint64(w.notes[end:]) == xxh3.HashSeed(w.notes[:end], xxh3.Hash(w.records))
-}
-
 func (w *Write) beginsAt(t *Table) bool {
 	return len(w.notes) > 0 && Digest(binary.LittleEndian.Uint64(w.notes)) == t.digest
 }
 
-func (t *Table) has(at tag, key []byte) (found bool) {
+// digestOfKey returns zero for an absent key.
+func (t *Table) digestOfKey(key []byte, hash uint64) Digest {
 	if t.keys > 0 {
-		_, found = t.directory.pageOf(at).find(at, key)
+		p := t.directory.pageOf(tagOf(hash))
+		if i, found := p.find(tagOf(hash), key); found {
+			return p.digestAt(p.slots[i], &t.hasher, hash)
+		}
 	}
-	return found
+	return 0
 }
 
 // ApplyWrite is Apply for each change of a write. It reuses the memory that the table has taken in earlier calls
@@ -169,9 +159,9 @@ func (t *Table) ApplyWrite(w *Write) {
 			r.read(&e)
 			t.putLarge(&e, t.hasher.Hash(e.Key))
 		case noted:
-			n := w.note(i)
-			p, at, found := t.locate(n.tag(), r.key())
-			t.putAt(p, at, found, r, n.tag(), n.difference(), true)
+			tag, difference := w.note(i)
+			p, at, found := t.locate(tag, r.key())
+			t.putAt(p, at, found, r, tag, difference, true)
 		default:
 			t.put(r, t.hasher.Hash(r.key()), true)
 		}

@@ -34,7 +34,7 @@ A unit is free from the instant at which its return can be seen until its next t
 | Releases queue behind takers | Each release is then behind only some of them. It goes when those have won, and so keeps the pool undecided for the rest. |
 
 So returns must be kept from being seen for a while. [The protocol](../docs/protocol.md#waiting) has the two rules. The one for timers narrows no promise, since a key need only be gone for a command that *starts* after its time.
-The one for releases has a price: at a pool where takers wait, a release waits for the burst before it.
+The first version put off only prepares, in a list of their own, and so left out `CAS.DEL`. Now every release is treated as if it had met a mark, which keeps its connection's order. That has a price: at a pool where takers wait, a release waits for the burst before it.
 
 ## Results
 
@@ -50,5 +50,5 @@ The winner of a returned unit used to make its client believe that the pool had 
 
 ## What is left
 
-- A release within one slot is not put off, since that would reorder its connection's commands. Nor is the horizon held against a read of a key that is due. A steady stream of either still makes losers wait.
+- The horizon is not held against anybody else, such as a read of a key that is due in the pool's ensemble, and a script's release is not put off. A steady stream of those still makes losers wait.
 - A request whose key another copy has locked, or that needs an overdue mark gone, still asks again after pauses.

@@ -299,11 +299,12 @@ func sellOut(t *testing.T) (failure error) {
 	return failure
 }
 
-// Units come back every 5 ms, by their timers or by releases, and ten times as many are asked for. A take needs 16 ms of syncs.
+// Units come back every 5 ms, by their timers or by releases, across slots or in one, and ten times as many are asked for. A take needs 16 ms of syncs.
 func TestLosersAtASoldOutPoolAreRefusedWithinAFewCommits(t *testing.T) {
 	t.Parallel()
 	const holds = 300
-	for _, released := range []bool{false, true} {
+	for _, request := range []string{"", "{a}end", "{b}end"} {
+		released := request != ""
 		for _, watched := range []bool{false, true} {
 			p := calm(3, 3)
 			p.syncTime = 8 * ms
@@ -328,7 +329,7 @@ func TestLosersAtASoldOutPoolAreRefusedWithinAFewCommits(t *testing.T) {
 				}
 				for i := range 11 * holds {
 					if released && i%10 == 0 && i < 10*holds {
-						send(fmt.Sprintf("CAS.DO {a}end%d IFEQ {b}seat%[1]d x DEL {b}seat%[1]d DEL {b}old%[1]d", i/10), func(applied bool) { s.require(applied, "a release is refused") })
+						send(fmt.Sprintf("CAS.DO %s%d IFEQ {b}seat%[2]d x DEL {b}seat%[2]d DEL {b}old%[2]d", request, i/10), func(applied bool) { s.require(applied, "a release is refused") })
 					}
 					send(fmt.Sprintf("CAS.DO {a}r%d TAKE {b}pool {b}new%[1]d 1", i), func(applied bool) {
 						if applied {

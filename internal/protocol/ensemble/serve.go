@@ -39,9 +39,9 @@ type waiter struct {
 	prefetches bool
 	// inLine is set once it has waited for marks, which it began to do after the write cameAt.
 	inLine bool
-	// wasPutOff is set once it has waited for a burst.
-	wasPutOff bool
-	cameAt    table.Seq
+	// burst, unless zero, is the one that it has been put off until.
+	burst  uint64
+	cameAt table.Seq
 	// keptUntil is when a step that waits for marks is answered as things stand.
 	keptUntil mono.Time
 	seq       table.Seq
@@ -168,9 +168,6 @@ func (q *queue) start(w waiter) bool {
 	tx.Pass.Standing = budgeting{l, &w.Pass}.standing()
 	w.Op.Run(tx)
 	tx.Hints = nil
-	if tx.Refills() && l.marks.putsOff(w) {
-		return true
-	}
 	if l.marksBlock(&w, tx) {
 		return l.marks.hold(w, tx)
 	}

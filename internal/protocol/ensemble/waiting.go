@@ -2,6 +2,7 @@ package ensemble
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -20,8 +21,8 @@ type waitingRoom struct {
 	woken bool
 	// departures is the queue's, when the steps were last woken for those.
 	departures uint64
-	// refills has the prepares that are put off until the next burst, which is due at burstAt (kv/soldout.go).
-	refills []waiter
+	// bursts counts those in which releases have been let through (kv/soldout.go). The next is due at burstAt, unless that is zero.
+	bursts  uint64
 	burstAt mono.Time
 }
 
@@ -43,14 +44,11 @@ func (ln *line) standAt(tx *kv.Txn) {
 	}
 }
 
-func (r *waitingRoom) isEmpty() bool { return len(r.lines)+len(r.refills) == 0 }
+func (r *waitingRoom) isEmpty() bool { return len(r.lines) == 0 }
 
 // due returns when the lines need a tick. Steps are woken by what they wait for, and others also by time.
 func (r *waitingRoom) due(now mono.Time) mono.Time {
 	due := mono.Never
-	if len(r.refills) > 0 {
-		due = r.burstAt
-	}
 	for _, ln := range r.lines {
 		if ln.rank == 0 {
 			return now
@@ -82,6 +80,9 @@ func (l *leadership) marksBlock(w *waiter, tx *kv.Txn) bool {
 		return false
 	}
 	m := l.needMarks()
+	if tx.Refills() && m.putsOff(w) {
+		return true
+	}
 	if m.queue.Note(tx) {
 		m.wakeAll()
 	}
@@ -133,25 +134,26 @@ func (r *waitingRoom) wakeAll() {
 	}
 }
 
-// putsOff keeps a request whose run Refills, unless it has been kept before.
-func (m *markedKeys) putsOff(w waiter) bool {
-	if w.wasPutOff || w.inLine {
-		return false
+// putsOff reports whether a request whose run Refills must wait for a burst. None does so twice, or by asking again and again.
+func (m *markedKeys) putsOff(w *waiter) bool {
+	switch now := m.lead.peer.env.Now; {
+	case w.inLine:
+		return w.burst > m.bursts
+	case w.Pass.Waits:
+		w.cameAt, w.burst = m.lead.peer.Mark.Seq, m.bursts+1
+		m.burstAt = min(cmp.Or(m.burstAt, now.Add(m.queue.BurstGap())), now.Add(w.deadline().Sub(now)/2))
+		return true
 	}
-	now := m.lead.peer.env.Now
-	if len(m.refills) == 0 {
-		m.burstAt = now.Add(m.queue.BurstGap())
-	}
-	w.wasPutOff = true
-	m.refills, m.burstAt = append(m.refills, w), min(m.burstAt, now.Add(w.deadline().Sub(now)/2))
-	return true
+	return w.Pass.Place == 0
 }
 
 // resume starts the requests that may no longer have to wait.
 func (m *markedKeys) resume() {
 	m.resumeLines()
-	if p := m.lead.peer; !m.queue.HasTakers() || p.env.Now >= m.burstAt {
-		m.refills = slices.DeleteFunc(m.refills, p.start)
+	if m.burstAt != 0 && (!m.queue.HasTakers() || m.lead.peer.env.Now >= m.burstAt) {
+		m.bursts, m.burstAt = m.bursts+1, 0
+		m.wakeAll()
+		m.resumeLines()
 	}
 }
 
@@ -170,6 +172,7 @@ func (m *markedKeys) resumeLines() {
 			first, isBehind := kept[ln.wait]
 			ln.woken = (ln.woken || departed) && !(isBehind && first < ln.rank && p.env.Now < ln.waiters[0].keptUntil)
 		}
+		ln.woken = ln.woken && ln.waiters[0].burst <= m.bursts
 		for ; ln.woken && len(ln.waiters) > 0; ln.waiters = ln.waiters[1:] {
 			w := ln.waiters[0]
 			connection := w.Pass.Connection
@@ -205,8 +208,5 @@ func (m *markedKeys) dismiss() {
 		for _, w := range ln.waiters {
 			m.lead.peer.abandon(w)
 		}
-	}
-	for _, w := range m.refills {
-		m.lead.peer.abandon(w)
 	}
 }

@@ -12,7 +12,7 @@ import (
 //
 //   - A taker goes by the time at which it began to wait, and a change that shows no sums by the horizon. So claims end only when
 //     the turn comes of a taker for whom they are due, or somebody else looks.
-//   - The leader puts off its sweeps, and the prepares that would delete one of the pool's claims, for at most BurstGap.
+//   - The leader puts off its sweeps, and the requests that would delete one of the pool's claims, for at most BurstGap.
 
 // BurstGap is about twice as long as it takes for a release to be applied, and then the take of its units.
 func (q *Queue) BurstGap() time.Duration {
@@ -32,10 +32,10 @@ func (tx *Txn) waitingSince() elapsed.Time {
 
 // noteFree is told of each claim that a run deletes.
 func (q *Queue) noteFree(tx *Txn, pool []byte) {
-	if l := q.lineAt(pool); l != nil && tx.isStep && len(l.of(depleting)) > 0 {
+	if l := q.lineAt(pool); l != nil && len(l.of(depleting)) > 0 {
 		tx.refills = true
 	}
 }
 
-// Refills reports whether the run is a prepare that would give units back to a pool at which takers wait.
-func (tx *Txn) Refills() bool { return tx.refills && len(tx.changes) > 0 }
+// Refills reports whether the run would give units back to a pool at which takers wait.
+func (tx *Txn) Refills() bool { return tx.refills && !tx.blocked && len(tx.changes) > 0 }

@@ -100,6 +100,8 @@ type Forwarded struct {
 	args int
 	// reserved is the part of its cost that is for its reply.
 	reserved int
+	// coordination is the part that a request across slots needs only until it has its reply.
+	coordination int
 	// onTurn, unless nil, is started once all earlier replies have been sent. It belongs to replies.
 	onTurn func()
 	volley *replyBatch // or nil
@@ -133,7 +135,7 @@ func newForwarded() *Forwarded {
 
 func (f *Forwarded) recycle() {
 	f.Encoded, f.Uses, f.Ticket, f.Place = nil, nil, nil, nil
-	f.reserved = 0
+	f.reserved, f.coordination = 0, 0
 	f.Doubt = admission.RetryState{}
 	spareForwarded.Put(f)
 }

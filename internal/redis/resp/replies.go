@@ -18,6 +18,10 @@ import (
 // borrow that much. It is room for about two thousand writes.
 const maxBacklog = 4 << 20
 
+// mostCoordination is how much more it may have for requests across slots that are under way. A library that pipelines all its
+// callers has a thousand orders of 14 KiB there, when a pool has sold out.
+const mostCoordination = 16 << 20
+
 // A gateway cannot know how long a reply will be. Beyond shallowBacklog, it sets aside room for the longest that
 // a read may get. Other replies are charged when they come, so that short pipelines need not borrow.
 const shallowBacklog = 2 * allowance
@@ -48,17 +52,18 @@ type replies struct {
 	// outlet is the replies that has the socket: this one, or for a worker that of its connection.
 	outlet *replies
 
-	mu          sync.Mutex
-	drained     sync.Cond
-	ready       *wire.Output
-	first, last *submitted
-	backlog     int // the cost of all the above, and of what is being sent
-	loan        fair.Loan
-	sending     bool // some goroutine has the job of sending
-	publishing  bool // that is the connection's own, which is about to call publish
-	broken      bool // the socket has failed, and replies are discarded
-	unfinished  int  // counts the submitted requests that have no place yet
-	anyFinished bool // since the last call of pacedByCluster
+	mu           sync.Mutex
+	drained      sync.Cond
+	ready        *wire.Output
+	first, last  *submitted
+	backlog      int // the cost of all the above, and of what is being sent
+	coordination int // the part of backlog that is for requests across slots under way
+	loan         fair.Loan
+	sending      bool // some goroutine has the job of sending
+	publishing   bool // that is the connection's own, which is about to call publish
+	broken       bool // the socket has failed, and replies are discarded
+	unfinished   int  // counts the submitted requests that have no place yet
+	anyFinished  bool // since the last call of pacedByCluster
 
 	// socketMu is held while whole replies are written, and covers deadlineSet.
 	socketMu    sync.Mutex
@@ -133,7 +138,9 @@ func (r *replies) enqueue(out *wire.Output, s *submitted) bool {
 		f.reserved += room
 		s.cost += room
 	}
-	r.backlog += s.cost
+	if r.backlog += s.cost; s.forwarded != nil {
+		r.coordination += s.forwarded.coordination
+	}
 	return r.hasRoom()
 }
 
@@ -182,6 +189,12 @@ func (r *replies) finished(s *submitted) {
 	}
 	if s.forwarded != nil && s.replyLoan == 0 {
 		r.addCost(s, max(s.reply.Len()-usualBytes, 0)-s.forwarded.reserved)
+	}
+	if f := s.forwarded; f != nil && f.coordination > 0 {
+		// Its reply may have to wait for a slower one's.
+		r.coordination -= f.coordination
+		r.addCost(s, -f.coordination)
+		r.drained.Broadcast()
 	}
 	if s == r.first && !r.sending {
 		r.sending = true
@@ -305,16 +318,17 @@ func (r *replies) add(out *wire.Output) {
 
 // hasRoom borrows in steps, so that a deep pipeline seldom touches the ledger.
 func (r *replies) hasRoom() bool {
+	most := maxBacklog + min(r.coordination, mostCoordination)
 	switch {
 	case r.backlog <= allowance:
 		return true
-	case r.backlog > maxBacklog || r.conn.budget.account.Recalled():
+	case r.backlog > most || r.conn.budget.account.Recalled():
 		return false
 	case r.backlog <= allowance+int(r.loan):
 		return true
 	}
 	b := &r.conn.budget
-	return b.memory.Stretch(b.account, &r.loan, min(2*r.backlog, maxBacklog)-allowance)
+	return b.memory.Stretch(b.account, &r.loan, min(2*r.backlog, most)-allowance)
 }
 
 // send writes until nothing more is ready. It is called with mu held and sending set.

@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"slices"
+
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -20,10 +22,13 @@ func (g *forwarder) span() *wire.Error {
 		return command.ErrArity(call.Spec.Name) // Slot has checked all else.
 	}
 	g.submitUnsent()
-	cost := call.Cost() + (spanCopies-1)*call.Bytes() + spanBytes*min(len(request.Clauses), basket.MaxSlots)
-	f := g.encode(job{slot: slot.Of(request.Key), writes: call.Spec.Writes, cost: cost})
+	f := g.encode(job{slot: slot.Of(request.Key), writes: call.Spec.Writes, cost: call.Cost()})
+	f.Uses = slices.Grow(f.Uses, len(request.Clauses)+2)
 	f.Uses.AddBasket(request)
-	f.request.cost += f.Uses.Bytes()
+	coordination := (spanCopies-1)*call.Bytes() + spanBytes*min(len(request.Clauses), basket.MaxSlots)
+	f.ReplyLimit += coordination
+	f.coordination = coordination + f.Uses.Bytes()
+	f.request.cost += f.coordination
 	room := c.keepPlace(&f.request)
 	g.upstream.Span(f, request, several)
 	c.budget.member.Charge(perReplyPacket * spanCopies)

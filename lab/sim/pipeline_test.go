@@ -31,8 +31,9 @@ type pipeline struct {
 	sequence admission.Sequence
 	orders   []*pipedOrder
 	// rival is nil, or another connection's write. faults is set if a node crashes.
-	rival  *pipedOrder
-	faults bool
+	rival    *pipedOrder
+	faults   bool
+	releases bool
 }
 
 type pipedOrder struct {
@@ -94,7 +95,7 @@ func (p *pipeline) planFaults() {
 func (p *pipeline) planOrders() {
 	releases, singles, guarded := p.chance(0.5), p.chance(0.3), p.chance(0.6)
 	seats, gap, length := pick(p.rand, 8, 60, 10000), pick(p.rand, 0, p.latency, p.roundTrips(1)/4), 4*admission.Crowd
-	if releases {
+	if p.releases = releases; releases {
 		length = 2 * admission.Crowd
 	}
 	var due time.Duration
@@ -112,6 +113,11 @@ func (p *pipeline) planOrders() {
 		case releases && len(holds) > 0 && (p.chance(0.4) || len(holds) == admission.Crowd):
 			h := pick(p.rand, holds...)
 			line = fmt.Sprintf("CAS.DO request%d IFEQ %s %s DEL %[2]s DEL %[4]s DEL %s", i, h[0], h[1], h[2], h[3])
+		case releases && len(holds) > 0 && p.chance(0.2):
+			// A fan's pool ends with its last claim.
+			limit, _, _ := strings.Cut(pick(p.rand, holds...)[3], "hold")
+			line = pick(p.rand, "CAS.DO request# IFVER @ 0", "CAS.DO request# IFEQ @ 4", "MGET @ {show}state")
+			line = strings.NewReplacer("#", fmt.Sprint(i), "@", limit).Replace(line)
 		default:
 			id := fmt.Sprint("hold", i)
 			clauses := []string{fmt.Sprintf("IFVER %s 0 SET %[1]s %s", seat, id), fmt.Sprintf("TAKE {show}pool %s %d", claim, pick(p.rand, 1, 1, 1, 3)),
@@ -258,7 +264,8 @@ func (p *pipeline) compare(before []string) {
 	var furthest *pipedOrder
 	for at := range len(p.orders) + 1 {
 		all := p.orders
-		if p.rival != nil {
+		// A take may apply before an earlier release, so a rival can find too few where the order sent would leave enough.
+		if p.rival != nil && !(p.releases && p.rival.result == "<nil>") {
 			all = slices.Insert(slices.Clone(all), at, p.rival)
 		}
 		m := newSerialModel()

@@ -36,7 +36,13 @@ func (m *serialModel) taken(pool string) (sum int) {
 	return sum
 }
 
-func (m *serialModel) get(key string) string { return cmp.Or(m.values[key], "<nil>") }
+// get shows a fan's pool as its capacity, for as long as it has claims.
+func (m *serialModel) get(key string) string {
+	if m.taken(key) > 0 {
+		return "4"
+	}
+	return cmp.Or(m.values[key], "<nil>")
+}
 
 // run returns the results that a command may have. A refusal may name any clause that fails.
 func (m *serialModel) run(w []string) []string {
@@ -68,9 +74,9 @@ func (m *serialModel) basket(words []string) (refusals []string) {
 		w, length, passes := words, 3, true
 		switch w[0] {
 		case "IFVER":
-			passes = m.values[w[1]] == ""
+			passes = m.get(w[1]) == "<nil>"
 		case "IFEQ":
-			passes = m.values[w[1]] == w[2]
+			passes = m.get(w[1]) == w[2]
 		case "SET":
 			writes = append(writes, func() { m.values[w[1]] = w[2] })
 		case "DEL":

@@ -14,7 +14,8 @@ import (
 //     found or left things otherwise, the basket begins again.
 //  4. If a later one has committed, a basket is not refused by a check or a pool that they share. It ends unapplied. That takes a
 //     slow basket, and somebody else's write at that moment. It also does if its decision is turned down, and another would be out of order.
-//  5. A release starts when the earlier takes of its slot are settled, or else in a burst.
+//  5. A release starts when the earlier takes and checks of its slot are settled, or else in a burst.
+//  6. A basket that relies on a pool which may end with its last claim follows the earlier releases of its slots.
 
 // Crowd is how many unsettled takes a slot may have before its releases go in bursts. At a sold-out pool, each release and the take
 // that it serves need several commits, so in strict order a longer queue would only grow. In a burst, all the releases that
@@ -72,10 +73,12 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 		}
 	}
 	var verdict Verdict
-	switch o.Intent {
-	case basket.Marking:
+	switch p.needsClaims = p.needsClaims || o.NeedsClaims; {
+	case p.needsClaims && (p.sawRelease || p.followsRelease()):
+		verdict = Restart
+	case o.Intent == basket.Marking:
 		verdict = p.askToMark(o)
-	case basket.Committing:
+	case o.Intent == basket.Committing:
 		verdict = p.askToCommit(o)
 	default:
 		verdict = p.askToRefuse(o)
@@ -89,6 +92,15 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 		return verdict, nil
 	}
 	return verdict, p.changed()
+}
+
+func (p *Place) followsRelease() bool {
+	for st, others := range p.stakes {
+		if st.isShared() && others.nearest(isRelease) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // askToMark never has a basket wait that has been held up. It may have places in the slots' queues, with an earlier one behind it.
@@ -217,7 +229,8 @@ func (st *stake) heedsReleases() bool { return st.role == takes || st.role == re
 // tellOfRelease is for a stake that is leaving.
 func (st *stake) tellOfRelease(others neighbours) {
 	for i := 0; st.role == releases && st.place.phase != refusing && i < len(others.later); i++ {
-		if later := &others.later[i]; later.heedsReleases() {
+		later := &others.later[i]
+		if later.place.sawRelease = true; later.heedsReleases() {
 			// How much it has given back is a guess, which the first check corrects.
 			later.mayPass, later.left = true, max(later.left, later.left+later.amount)
 		}
@@ -305,10 +318,10 @@ func isUnsettledTake(st *stake) bool { return st.role == takes && !st.place.isSe
 // awaitedAtPools returns a place for which a take or a release must wait before it starts, or nil. A take does so only to save work.
 func (st *stake) awaitedAtPools(others neighbours) *Place {
 	switch {
-	case st.role == takes && st.left < st.amount:
+	case st.role == takes && st.left < st.amount, st.isShared() && st.place.needsClaims:
 		return others.nearest(isRelease)
 	case st.role == releases && !st.inBurst:
-		return others.nearest(isUnsettledTake)
+		return others.nearest(func(earlier *stake) bool { return earlier.isShared() && !earlier.place.isSettled() })
 	}
 	return nil
 }

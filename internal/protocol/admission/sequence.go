@@ -38,10 +38,13 @@ type Place struct {
 	number uint64
 	// lanes is nil once it has left.
 	lanes []*lane
-	spans bool
-	phase phase
+	// spans is set for a request across slots, and isBasket if that is a CAS.DO.
+	spans, isBasket bool
+	phase           phase
 	// yields is set once later baskets need not let it mark first.
 	yields bool
+	// needsClaims is as in its Outlook. It then follows the earlier releases of its slots. sawRelease is set if one has left since it started.
+	needsClaims, sawRelease bool
 	// relied is set if later baskets rely on how it has been settled, so that it must not end otherwise.
 	relied bool
 	// behind counts the earlier takes from its busiest pool that were unsettled when it started.
@@ -179,7 +182,7 @@ func (p *Place) Start() (starts bool, _ Wakes) {
 			return false, nil
 		}
 	}
-	p.phase, p.behind = running, 0
+	p.phase, p.behind, p.sawRelease = running, 0, false
 	var wakes Wakes
 	for st, others := range p.stakes {
 		st.mayPass, st.mayFail, st.least = false, false, unknownLeft

@@ -55,7 +55,7 @@ func (s *Sequence) JoinSpan(p *Place, r *basket.Request) {
 		st.key = xxh3.Hash(key)
 		s.add(p, uint16(slot.Of(key)), st)
 	}
-	if r.Keep > 0 {
+	if p.isBasket = r.Keep > 0; p.isBasket {
 		add(r.Key, stake{role: writes})
 	}
 	for i := range r.Clauses {
@@ -81,7 +81,7 @@ func (s *Sequence) JoinSpan(p *Place, r *basket.Request) {
 	}
 	for st, others := range p.stakes {
 		isWritten := func(own stake) bool { return own.key == st.key && own.role == writes }
-		r.Stepwise = r.Stepwise || r.Keep > 0 && (st.heedsReleases() || st.role == checks && !slices.ContainsFunc(others.own, isWritten))
+		r.Stepwise = r.Stepwise || p.isBasket && (st.heedsReleases() || st.role == checks && !slices.ContainsFunc(others.own, isWritten))
 	}
 }
 
@@ -110,7 +110,5 @@ func (st *stake) overlaps(other *stake) bool {
 	return st.key == other.key && st.role == other.role && st.terms == other.terms && (st.role == checks || st.role == takes)
 }
 
-// mayShowPool reports whether the key may be a pool, of which the command would see a change without the Sequence learning of that.
-func (st *stake) mayShowPool() bool {
-	return st.role == reads || !st.place.spans && st.role != releases
-}
+// mayShowPool reports whether the key may be a pool, whose end the command would see. A basket's Outlook tells of that.
+func (st *stake) mayShowPool() bool { return !st.place.isBasket }

@@ -241,8 +241,10 @@ type Result struct {
 	// Versions has one for each clause that Writes, though that of an Increment is its key's new value. Found has one for each that Finds.
 	Versions []uint64
 	Found    []Found
-	// Left has what each Take that was tried has left of its pool, or TooFew. It counts undecided takes as made. Only a Vote carries it.
-	Left []int64
+	// Left has what each Take that was tried has left of its pool, or TooFew. It counts undecided takes as made.
+	// NeedsClaims is set if a clause has relied on a pool that ends with its last claim. Only a Vote carries these two.
+	Left        []int64
+	NeedsClaims bool
 }
 
 // Applied reports whether nothing has failed.
@@ -313,7 +315,7 @@ func (v *Vote) Append(b []byte) []byte {
 	for _, left := range v.Left {
 		b = codec.AppendInt(b, left)
 	}
-	return b
+	return codec.AppendBool(b, v.NeedsClaims)
 }
 
 func readVote(r *codec.Reader) Vote {
@@ -322,6 +324,7 @@ func readVote(r *codec.Reader) Vote {
 	for range r.UintUpTo(MaxClauses) {
 		v.Left = append(v.Left, r.Int())
 	}
+	v.NeedsClaims = r.Bool()
 	return v
 }
 

@@ -22,6 +22,8 @@ type Outlook struct {
 	Failed int
 	// Takes has those that a slot has tried.
 	Takes []TriedTake
+	// NeedsClaims is as in a Result.
+	NeedsClaims bool
 	// HeldUp is set once the request has had to wait for another.
 	HeldUp bool
 }
@@ -53,6 +55,7 @@ func (c *Coordinator) Outlook() (o Outlook) {
 	}
 	for i := range c.parts {
 		left := c.parts[i].vote.Left
+		o.NeedsClaims = o.NeedsClaims || c.parts[i].vote.NeedsClaims
 		for _, clause := range c.parts[i].clauses {
 			if len(left) > 0 && c.request.Clauses[clause].Verb == Take {
 				o.Takes, left = append(o.Takes, TriedTake{clause + 1, left[0]}), left[1:]

@@ -9,6 +9,17 @@ import (
 // A pool that OF has made ends with its last claim. An undecided take has voted on how long its pool would last, so
 // nothing may bring that end forward until the take is settled.
 
+// LastsByItsClaims reports whether a key is such a pool, unless a take with the given capacity would make it again just the same.
+func (ps Pools) LastsByItsClaims(key []byte, capacity int64) bool {
+	var p pool
+	e, _ := ps.load(key)
+	if e = e.Unmarked(); !e.IsPool() {
+		return false
+	}
+	p.readSums(e)
+	return !p.lasting && p.capacity != capacity
+}
+
 // mayStrand reports whether a change ends a claim sooner, while its pool has undecided takes.
 func (ps Pools) mayStrand(old, e table.Entry) bool {
 	c := table.ReadClaim(old)

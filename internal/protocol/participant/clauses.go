@@ -67,6 +67,7 @@ func run(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) (result basket
 	passed := 0
 	for deletes := false; passed < len(clauses); passed++ {
 		c := &clauses[passed]
+		result.NeedsClaims = result.NeedsClaims || needsClaims(tx, c)
 		// A pool that a take has made ends with its last claim. Marks could not make it again with another capacity.
 		if !holds(tx, c) || deletes && c.Verb == basket.Take && !(kv.Pools{Txn: tx}).Pin(c.Pool, c.Limit) {
 			break
@@ -84,7 +85,7 @@ func run(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) (result basket
 		}
 		if err != nil || !ok {
 			tx.RollBack(before)
-			if result = (basket.Result{Failed: i + 1, Left: result.Left}); err != nil {
+			if result = (basket.Result{Failed: i + 1, Left: result.Left, NeedsClaims: result.NeedsClaims}); err != nil {
 				result.Error = err.Error()
 			}
 			return result
@@ -101,6 +102,14 @@ func run(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) (result basket
 		}
 	}
 	return result
+}
+
+// needsClaims reports whether a clause might fare otherwise if some pool had ended with its last claim.
+func needsClaims(tx *kv.Txn, c *basket.Clause) bool {
+	if c.Verb == basket.Take {
+		return kv.Pools{Txn: tx}.LastsByItsClaims(c.Pool, c.Capacity)
+	}
+	return !c.Verb.Writes() && !c.Verb.Finds() && kv.Pools{Txn: tx}.LastsByItsClaims(c.Key, basket.NoCapacity)
 }
 
 // holds reports false for a check that fails.

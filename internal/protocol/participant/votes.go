@@ -32,7 +32,7 @@ func Check(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 		marks.PartsOf(tx).TryMark(before, p.Name(), keysOf(nil, clauses))
 	}
 	if tx.RollBack(before); !result.Applied() && !tx.Blocked() {
-		return basket.Vote{Result: basket.Result{Failed: result.Failed, Error: result.Error, Left: result.Left}}
+		return basket.Vote{Result: basket.Result{Failed: result.Failed, Error: result.Error, Left: result.Left, NeedsClaims: result.NeedsClaims}}
 	}
 	vote := b.wait(basket.Vote{Busy: tx.Blocked(), Result: basket.Result{Left: result.Left}})
 	b.await(vote.Turn)

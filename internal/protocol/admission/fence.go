@@ -1,12 +1,12 @@
 package admission
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/base/slot"
 )
 
@@ -40,12 +40,14 @@ type Fence struct {
 	// busy counts the queues of each slot, and spares most reads the lock.
 	busy [slot.Count + 1]atomic.Int32
 
-	mu     sync.Mutex
-	queues map[uint64]*queue
+	shards [shardCount]shard
 	// latest is the last ticket's entered.
-	latest mono.Time
-	// awaited has the tickets for which Insist works, and some that have stopped Waiting. It is empty if no Insist is due.
-	awaited []*Ticket
+	latest atomic.Int64
+
+	// awaited has the sleeps for which Insist works, and some that have ended. It is empty if no Insist is due.
+	// It is under the locks of all shards, or else under that of one and awaiting.
+	awaiting sync.Mutex
+	awaited  []*sleep
 }
 
 // Connection is what a Fence knows of a client's.
@@ -53,13 +55,12 @@ type Connection struct {
 	// HungUp must report true if the client had hung up by the given time, which is not in the future.
 	HungUp func(by mono.Time) bool
 	// Stuck, unless nil, reports whether an unsent write of some age is held up by trouble that other commands of the slot would not meet.
-	// A wrong guess only changes which of the two fails. It runs under the lock of the Fence.
+	// A wrong guess only changes which of the two fails. It runs under the locks of the Fence.
 	Stuck func(write Footprint, age time.Duration, slot int) bool
 
-	// commands counts those that are in the Fence, and writes some of them. writesOf counts the writes by the name of their queue.
-	commands, writes int
-	writesOf         map[uint64]int32
-	inBulk           bool
+	// commands counts those that are in the Fence, and writes some of them.
+	commands, writes atomic.Int32
+	inBulk           atomic.Bool
 }
 
 // Arrival is a command that is being taken in.
@@ -70,29 +71,43 @@ type Arrival struct {
 	Now  mono.Time
 	// OnlyReads is set if no write has come together with it.
 	OnlyReads bool
+	// Room, unless nil, is the memory for its Ticket. It may be used again once that has left.
+	Room *Ticket
 }
 
 // Enter takes a command in. Each Ticket that is not nil must Leave.
 func (f *Fence) Enter(a Arrival) *Ticket {
-	writes := slices.ContainsFunc(a.Uses, Use.writes)
-	busy := f.busy[everySlot].Load() > 0 || slices.ContainsFunc(a.Uses, f.isBusy)
+	flushing := f.busy[everySlot].Load() > 0
+	writes, busy, shards := false, flushing, shardSet(0)
+	for _, u := range a.Uses {
+		writes, busy, shards = writes || u.writes(), busy || f.isBusy(u), shards|shardOf(u.slot)
+	}
 	if !writes && !busy {
 		return nil
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	if flushing {
+		shards |= shardOf(everySlot)
+	}
+	f.lock(shards)
+	defer f.unlock(shards)
 	r := make(roll, 0, fewClients)
 	for _, u := range a.Uses {
 		if f.isBusy(u) {
 			for _, c := range allInSlot {
-				r = r.with(f.queues[u.name(c)], a.Now, fewClients)
+				r = r.with(f.find(u, c), a.Now, fewClients)
 			}
 		}
 	}
-	f.callRoll(r, a.Now)
-	f.latest = max(f.latest+1, a.Now)
-	t := &Ticket{fence: f, entered: f.latest, from: a.From}
-	mayWrite := !a.OnlyReads || writes || a.From.writes > 0
+	f.callRoll(r, a.Now, shards)
+	t := a.Room
+	if t == nil {
+		t = new(Ticket)
+	}
+	t.begin(f, a, shards)
+	mayWrite := !a.OnlyReads || writes || a.From.writes.Load() > 0
+	if q := f.everything(flushing); q != nil {
+		q.follow(t, mayWrite)
+	}
 	f.follow(t, a, mayWrite)
 	if writes {
 		t.uses = a.Uses
@@ -100,8 +115,8 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 	} else if t.awaited == 0 {
 		return nil
 	}
-	if a.From.commands++; a.From.commands > Depth {
-		a.From.inBulk = true
+	if a.From.commands.Add(1) > Depth {
+		a.From.inBulk.Store(true)
 	}
 	if t.awaited == 0 {
 		t.clear()
@@ -111,25 +126,37 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 
 func (f *Fence) isBusy(u Use) bool { return f.busy[u.slot].Load() > 0 }
 
-// follow has a new ticket wait for the writes in its way. Only one whose client may be writing has any grace.
-func (f *Fence) follow(t *Ticket, a Arrival, hasGrace bool) {
-	follow := func(u Use, c class) {
-		if q := f.queues[u.name(c)]; q != nil {
-			q.follow(t, hasGrace)
+// everything returns the queue of the writes of all keys, if its shard is locked.
+func (f *Fence) everything(locked bool) *queue {
+	if !locked {
+		return nil
+	}
+	return f.find(Use{slot: everySlot}, writesOfKey)
+}
+
+// stamp returns a time that is no earlier than the given one, and later than any that it has returned.
+func (f *Fence) stamp(now mono.Time) mono.Time {
+	for {
+		last := f.latest.Load()
+		if next := max(last+1, int64(now)); f.latest.CompareAndSwap(last, next) {
+			return mono.Time(next)
 		}
 	}
-	if f.busy[everySlot].Load() > 0 {
-		follow(Use{slot: everySlot}, writesOfKey)
-	}
+}
+
+// follow has a new ticket wait for the writes in its way. Only one whose client may be writing has any grace.
+func (f *Fence) follow(t *Ticket, a Arrival, hasGrace bool) {
 	for _, u := range a.Uses {
 		if !f.isBusy(u) {
 			continue
 		}
 		for _, c := range conflicts[u.access].follows {
-			follow(u, c)
+			if q := f.find(u, c); q != nil {
+				q.follow(t, hasGrace)
+			}
 		}
 		for _, c := range allInSlot {
-			if q := f.queues[u.name(c)]; q != nil && q.presentAt < a.Now {
+			if q := f.find(u, c); q != nil && q.presentAt < a.Now {
 				q.wait(t, forAbsent, t.entered-1)
 			}
 		}
@@ -138,43 +165,15 @@ func (f *Fence) follow(t *Ticket, a Arrival, hasGrace bool) {
 
 // take lists a new write under the keys that it names.
 func (f *Fence) take(t *Ticket) {
-	c := t.from
-	if c.writes++; c.writesOf == nil {
-		c.writesOf = map[uint64]int32{}
-	}
-	for u, class := range t.uses.keyClasses {
-		q := f.queueFor(u, class)
-		if !q.taken.add(q, t, t.entered) {
-			continue
+	t.from.writes.Add(1)
+	for _, u := range t.uses {
+		if class := conflicts[u.access].ofKey; class != noClass {
+			if q := f.queueFor(u, class); q.taken.add(q, t, t.entered) {
+				t.entries.counted = true
+				q.writers.count(t.from, +1)
+			}
 		}
-		t.entries.counted = true
-		if q.writes++; c.writesOf[q.name] == 0 {
-			q.writers++
-		}
-		c.writesOf[q.name]++
 	}
-}
-
-// uncount undoes the counting of one of a write's entries.
-func (c *Connection) uncount(q *queue) {
-	q.writes--
-	if c.writesOf[q.name]--; c.writesOf[q.name] == 0 {
-		q.writers--
-		delete(c.writesOf, q.name)
-	}
-}
-
-func (f *Fence) queueFor(u Use, c class) *queue {
-	q := f.queues[u.name(c)]
-	if q == nil {
-		if f.queues == nil {
-			f.queues = map[uint64]*queue{}
-		}
-		q = &queue{name: u.name(c), slot: u.slot, class: c}
-		f.queues[q.name] = q
-		f.busy[q.slot].Add(1)
-	}
-	return q
 }
 
 // Leave ends the stay of a command, which has applied or never will. The time is when the cluster last answered it,
@@ -183,8 +182,11 @@ func (f *Fence) Leave(t *Ticket, answered mono.Time) (wakes []func()) {
 	if t == nil {
 		return nil
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.lock(t.shards)
+	defer f.unlock(t.shards)
+	for e := t.entries; e != nil; e = e.sibling {
+		prefetch.Value(e.queue)
+	}
 	t.stage.Store(uint32(left))
 	for e := t.entries; e != nil && t.launched && answered > t.cleared; e = e.sibling {
 		if e.counted {
@@ -193,7 +195,8 @@ func (f *Fence) Leave(t *Ticket, answered mono.Time) (wakes []func()) {
 	}
 	wakes = f.remove(t, answered, func(*entry) bool { return true }, nil)
 	t.from.forget(t)
-	t.wake, t.from = nil, nil
+	t.endWait(nil)
+	t.from, t.uses, t.room = nil, nil, [len(t.room)]entry{}
 	return wakes
 }
 
@@ -202,8 +205,8 @@ func (f *Fence) Recall(t *Ticket, answered mono.Time) (wakes []func()) {
 	if t == nil || !t.launched {
 		return nil
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.lock(t.shards)
+	defer f.unlock(t.shards)
 	t.launched = false
 	return f.remove(t, answered, func(e *entry) bool { return e.list == &e.queue.launched }, nil)
 }
@@ -222,7 +225,7 @@ func (f *Fence) remove(t *Ticket, answered mono.Time, goes func(*entry) bool, wa
 			q.answered = max(q.answered, t.answered)
 		}
 		if e.counted {
-			t.from.uncount(e.queue)
+			e.queue.writers.count(t.from, -1)
 		}
 		e.unlink()
 		*link, e.sibling, gone = e.sibling, gone, e
@@ -235,18 +238,18 @@ func (f *Fence) remove(t *Ticket, answered mono.Time, goes func(*entry) bool, wa
 
 // release ends the waits of a queue that are over, and drops it if it is empty.
 func (f *Fence) release(q *queue, wakes []func()) []func() {
-	if q.writes == 0 && q.launched.first == nil && f.queues[q.name] == q {
-		delete(f.queues, q.name)
-		f.busy[q.slot].Add(-1)
+	wakes = q.release(wakes)
+	if q.writers.writes == 0 && q.launched.first == nil && q.live {
+		f.drop(q)
 	}
-	return q.release(wakes)
+	return wakes
 }
 
 func (c *Connection) forget(t *Ticket) {
 	if t.uses != nil {
-		c.writes--
+		c.writes.Add(-1)
 	}
-	if c.commands--; c.commands == 0 {
-		c.writesOf, c.inBulk = nil, false
+	if c.commands.Add(-1) == 0 {
+		c.inBulk.Store(false)
 	}
 }

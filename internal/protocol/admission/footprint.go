@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -107,7 +106,8 @@ func (u Use) writes() bool { return u.access >= Sets }
 type class uint8
 
 const (
-	writesOfKey class = iota
+	noClass class = iota
+	writesOfKey
 	takesOfKey
 	releasesInSlot
 	scriptsInSlot
@@ -120,39 +120,18 @@ var allInSlot = []class{promptInSlot, slowInSlot}
 
 func (c class) isOfKey() bool { return c <= takesOfKey }
 
-// classes yields those to which each use belongs once it has been launched.
-func (f Footprint) classes(pace Pace) iter.Seq2[Use, class] {
-	return func(yield func(Use, class) bool) {
-		for _, u := range f {
-			for _, c := range conflicts[u.access].joins {
-				if pace == Slow && !c.isOfKey() {
-					c = slowInSlot
-				}
-				if !yield(u, c) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// keyClasses yields those to which each use belongs from the start.
-func (f Footprint) keyClasses(yield func(Use, class) bool) {
-	for u, c := range f.classes(Prompt) {
-		if c.isOfKey() && !yield(u, c) {
-			return
-		}
-	}
-}
-
-// conflicts says to which classes an access belongs, and which it must follow.
-var conflicts = [...]struct{ joins, follows []class }{
-	Reads:      {nil, changesOfKey},
-	ReadsSlot:  {nil, []class{promptInSlot}},
-	Sets:       {[]class{writesOfKey, promptInSlot}, changesOfKey},
-	Writes:     {[]class{writesOfKey, releasesInSlot, promptInSlot}, changesOfKey},
-	Takes:      {[]class{takesOfKey, promptInSlot}, []class{writesOfKey, releasesInSlot, scriptsInSlot}},
-	WritesSlot: {[]class{scriptsInSlot, promptInSlot}, []class{promptInSlot}},
+// conflicts says to which classes an access belongs, and which it must follow. It is in that of its key from the start,
+// and in those of its slot once it has been launched as Prompt.
+var conflicts = [...]struct {
+	ofKey           class
+	ofSlot, follows []class
+}{
+	Reads:      {noClass, nil, changesOfKey},
+	ReadsSlot:  {noClass, nil, []class{promptInSlot}},
+	Sets:       {writesOfKey, []class{promptInSlot}, changesOfKey},
+	Writes:     {writesOfKey, []class{releasesInSlot, promptInSlot}, changesOfKey},
+	Takes:      {takesOfKey, []class{promptInSlot}, []class{writesOfKey, releasesInSlot, scriptsInSlot}},
+	WritesSlot: {noClass, []class{scriptsInSlot, promptInSlot}, []class{promptInSlot}},
 }
 
 var changesOfKey = []class{writesOfKey, takesOfKey, releasesInSlot, scriptsInSlot}

@@ -38,12 +38,12 @@ func (r roll) with(q *queue, now mono.Time, most int) roll {
 }
 
 // callRoll asks the clients. If all of a queue's are there, commands that had arrived by now need not wait for its writes as such.
-// It is called under the lock, which it gives up meanwhile.
-func (f *Fence) callRoll(r roll, now mono.Time) {
+// It is called under some locks, which it gives up meanwhile.
+func (f *Fence) callRoll(r roll, now mono.Time, locked shardSet) {
 	if len(r) == 0 {
 		return
 	}
-	f.mu.Unlock()
+	f.unlock(locked)
 	present, allThere := r[:0], true
 	for i, one := range r {
 		allThere = allThere && !one.client.HungUp(now)
@@ -54,29 +54,39 @@ func (f *Fence) callRoll(r roll, now mono.Time) {
 			allThere = true
 		}
 	}
-	f.mu.Lock()
+	f.lock(locked)
 	for _, one := range present {
 		one.queue.presentAt = max(one.queue.presentAt, now)
 	}
 }
 
+// sleep is what Await has been given. It is zero once that is over, since the ticket's memory may be used again.
+type sleep struct {
+	ticket *Ticket
+	until  mono.Time
+	wake   func()
+}
+
 // Await reports whether a ticket is still Waiting. If so, wake is returned by the call that changes that. Unless its connection is
 // in bulk, wake is also returned by the first Insist from the given time on. If first is set, the caller must begin to Insist.
 func (f *Fence) Await(t *Ticket, until mono.Time, wake func()) (waiting, first bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.lock(t.shards)
+	defer f.unlock(t.shards)
 	if t.Stage() != Waiting {
 		return false, false
 	}
-	t.wake, t.until, f.awaited = wake, until, append(f.awaited, t)
+	f.awaiting.Lock()
+	defer f.awaiting.Unlock()
+	t.sleep = &sleep{t, until, wake}
+	f.awaited = append(f.awaited, t.sleep)
 	return true, len(f.awaited) == 1
 }
 
 // Insist must be called from time to time, for as long as it returns again. It takes out of the awaited commands' way the writes
 // of other keys whose clients are there, and refuses those that are Stuck.
 func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.lock(allShards)
+	defer f.unlock(allShards)
 	queues, again := f.inTheWay(now)
 	var r roll
 	for _, q := range queues {
@@ -84,13 +94,13 @@ func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
 			r = r.with(q, now, math.MaxInt)
 		}
 	}
-	f.callRoll(r, now)
+	f.callRoll(r, now, allShards)
 	moving := map[writeInSlot]bool{}
 	for _, q := range queues {
 		wakes = f.clearWay(q, now, moving, wakes)
 	}
-	for _, t := range f.awaited {
-		if t.wake != nil && t.until <= now && !t.from.inBulk {
+	for _, s := range f.awaited {
+		if t := s.ticket; t != nil && s.until <= now && !t.from.inBulk.Load() {
 			t.answered, wakes = now, t.endWait(wakes)
 		}
 	}
@@ -99,9 +109,9 @@ func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
 
 // inTheWay returns the queues in which awaited tickets wait, and whether there are such tickets.
 func (f *Fence) inTheWay(now mono.Time) (queues []*queue, some bool) {
-	f.awaited = slices.DeleteFunc(f.awaited, func(t *Ticket) bool { return t.wake == nil })
-	for _, t := range f.awaited {
-		for e := t.entries; e != nil; e = e.sibling {
+	f.awaited = slices.DeleteFunc(f.awaited, func(s *sleep) bool { return s.ticket == nil })
+	for _, s := range f.awaited {
+		for e := s.ticket.entries; e != nil; e = e.sibling {
 			if q := e.queue; e.list != nil && e.list != &q.taken && e.list != &q.launched && q.insistedAt != now {
 				q.insistedAt = now
 				queues = append(queues, q)

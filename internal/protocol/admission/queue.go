@@ -9,11 +9,13 @@ import (
 // queue is the writes of one class that are in a Fence, and the commands that wait for some of them. All lists are oldest first.
 type queue struct {
 	name uint64
+	// chain is the next of its shard's chain, or of its spares unless it is live.
+	chain *queue
 	// A write can be in either or both. In launched its time is that of its launch.
 	taken, launched list
 	waits           [waitKinds]list
-	// writes counts those of a key that are in the Fence, even if they are no longer in taken, and writers their connections.
-	writes, writers int32
+	// writers has those of a key that are in the Fence, even if they are no longer in taken.
+	writers writers
 	// answered is the latest time with which a write has left.
 	answered mono.Time
 	// took is about the longest that a write has lately needed, once its way was clear.
@@ -23,6 +25,45 @@ type queue struct {
 	insistedAt          mono.Time
 	slot                uint16
 	class               class
+	live                bool
+}
+
+// writers counts writes by their connections. Most keys have one of those, and need no map.
+type writers struct {
+	writes, connections int32
+	first               *Connection
+	ofFirst             int32
+	ofOthers            map[*Connection]int32
+}
+
+func (w *writers) of(c *Connection) int32 {
+	if c == w.first {
+		return w.ofFirst
+	}
+	return w.ofOthers[c]
+}
+
+func (w *writers) count(c *Connection, change int32) {
+	if w.writes == 0 {
+		w.first = c
+	}
+	had := w.of(c)
+	switch has := had + change; {
+	case c == w.first:
+		w.ofFirst = has
+	case has == 0:
+		delete(w.ofOthers, c)
+	case w.ofOthers == nil:
+		w.ofOthers = map[*Connection]int32{c: has}
+	default:
+		w.ofOthers[c] = has
+	}
+	if w.writes += change; had == 0 || had+change == 0 {
+		w.connections += change
+	}
+	if w.writes == 0 {
+		w.first, w.ofOthers = nil, nil
+	}
 }
 
 // waitKind is what a command waits for. Each kind has a list of its own, in which the waits end in order.
@@ -74,7 +115,7 @@ func (q *queue) wait(t *Ticket, kind waitKind, upTo mono.Time) {
 // passLoad stops listing the first writes as taken, if their connections are loading the key. Otherwise each command on a
 // pool would wait for whole pipelines of takes.
 func (q *queue) passLoad() {
-	for q.writes-q.writers > Depth && q.taken.first != nil && q.taken.first.ticket.from.writesOf[q.name] > 1 {
+	for w := &q.writers; w.writes-w.connections > Depth && q.taken.first != nil && w.of(q.taken.first.ticket.from) > 1; {
 		q.taken.first.unlink()
 	}
 }
@@ -89,10 +130,12 @@ func (q *queue) release(wakes []func()) []func() {
 			}
 			e.unlink()
 			t := e.ticket
+			t.ending.Lock()
 			t.answered = max(t.answered, q.answered)
 			if t.awaited--; t.awaited == 0 && t.clear() {
 				wakes = t.endWait(wakes)
 			}
+			t.ending.Unlock()
 		}
 	}
 	return wakes
@@ -121,7 +164,8 @@ func (l *list) add(q *queue, t *Ticket, at mono.Time) bool {
 	if l.last != nil && l.last.ticket == t {
 		return false
 	}
-	e := &entry{ticket: t, at: at, queue: q, list: l, previous: l.last, sibling: t.entries}
+	e := t.newEntry()
+	*e = entry{ticket: t, at: at, queue: q, list: l, previous: l.last, sibling: t.entries}
 	if l.last == nil {
 		l.first = e
 	} else {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -8,8 +9,11 @@ import (
 
 // Ticket is a command's stay in a Fence. The nil Ticket is that of a read which has passed at once.
 type Ticket struct {
-	fence *Fence
-	stage atomic.Uint32
+	fence  *Fence
+	shards shardSet
+	stage  atomic.Uint32
+	// ending is held to end one of its waits, which is done under the lock of only that wait's shard.
+	ending sync.Mutex
 	// launched is set from its Launch until any Recall.
 	launched bool
 	// entered is the time, made unique.
@@ -19,12 +23,28 @@ type Ticket struct {
 	// awaited counts its entries that are waits.
 	awaited int
 	entries *entry
-	// wake and until are as given to Await.
-	wake  func()
-	until mono.Time
+	// sleep is nil unless it is awaited.
+	sleep *sleep
 	from  *Connection
 	// uses is nil unless it writes.
 	uses Footprint
+	// room has the first of its entries, of which used have been taken. That is enough for most writes.
+	used int
+	room [3]entry
+}
+
+func (t *Ticket) begin(f *Fence, a Arrival, shards shardSet) {
+	t.fence, t.shards, t.from, t.entered = f, shards, a.From, f.stamp(a.Now)
+	t.launched, t.answered, t.awaited, t.entries, t.uses, t.used = false, 0, 0, nil, nil, 0
+	t.stage.Store(uint32(Waiting))
+}
+
+func (t *Ticket) newEntry() *entry {
+	if t.used == len(t.room) {
+		return new(entry)
+	}
+	t.used++
+	return &t.room[t.used-1]
 }
 
 // Stage is how far a Ticket has got.
@@ -63,13 +83,13 @@ func (t *Ticket) Stage() Stage {
 func (t *Ticket) move(from, to Stage) bool { return t.stage.CompareAndSwap(uint32(from), uint32(to)) }
 
 func (t *Ticket) clear() bool {
-	t.cleared = max(t.fence.latest, t.answered)
+	t.cleared = max(mono.Time(t.fence.latest.Load()), t.answered)
 	return t.move(Waiting, Clear)
 }
 
 func (t *Ticket) endWait(wakes []func()) []func() {
-	if t.wake != nil {
-		wakes, t.wake = append(wakes, t.wake), nil
+	if s := t.sleep; s != nil {
+		wakes, *s, t.sleep = append(wakes, s.wake), sleep{}, nil
 	}
 	return wakes
 }
@@ -77,9 +97,9 @@ func (t *Ticket) endWait(wakes []func()) []func() {
 // Answered is for a ticket whose wait has ended, and returns from when the command's time starts afresh. That is zero
 // unless its connection is in bulk, and then the latest time with which a write in its way left.
 func (t *Ticket) Answered() mono.Time {
-	t.fence.mu.Lock()
-	defer t.fence.mu.Unlock()
-	if t.from == nil || !t.from.inBulk {
+	t.fence.lock(t.shards)
+	defer t.fence.unlock(t.shards)
+	if t.from == nil || !t.from.inBulk.Load() {
 		return 0
 	}
 	return t.answered
@@ -92,13 +112,25 @@ func (t *Ticket) Launch(pace Pace) bool {
 		return t.Stage() == Clear
 	}
 	f := t.fence
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.lock(t.shards)
+	defer f.unlock(t.shards)
 	if t.move(Clear, Launched) && !t.launched {
 		t.launched = true
-		for u, class := range t.uses.classes(pace) {
-			q := f.queueFor(u, class)
-			q.launched.add(q, t, f.latest)
+		now := mono.Time(f.latest.Load())
+		join := func(u Use, c class) {
+			q := f.queueFor(u, c)
+			q.launched.add(q, t, now)
+		}
+		for _, u := range t.uses {
+			if c := conflicts[u.access].ofKey; c != noClass {
+				join(u, c)
+			}
+			for _, c := range conflicts[u.access].ofSlot {
+				if pace == Slow {
+					c = slowInSlot
+				}
+				join(u, c)
+			}
 		}
 	}
 	return t.Stage() == Launched

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/prefetch"
+	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/redis/resp"
 )
 
@@ -64,6 +65,8 @@ type bundler struct {
 	resp3   bool
 	bundles []*bundle
 	calls   []*client.Call
+	// trial is the room for finding out whether a read must wait at the fence.
+	trial *admission.Ticket
 }
 
 // Bundle implements resp.Upstream.
@@ -72,10 +75,13 @@ func (c *caller) Bundle(read *resp.Pipelined) bool {
 	if s.reads == 0 {
 		s.cluster, s.began, s.resp3 = c.account.client.Load(), time.Now(), read.RESP3
 	}
+	if s.trial == nil {
+		s.trial = new(admission.Ticket)
+	}
 	if s.cluster == nil || read.RESP3 != s.resp3 {
 		return false
 	}
-	if waits := c.enter(read.Uses, s.began); waits != nil {
+	if waits := c.enter(read.Uses, s.began, s.trial); waits != nil {
 		c.gateway.leave(waits, time.Time{})
 		return false
 	}
@@ -125,7 +131,7 @@ func (s *bundler) start(now time.Time) {
 	s.cluster.Start(s.calls...)
 	clear(s.bundles)
 	clear(s.calls)
-	*s = bundler{bundles: s.bundles[:0], calls: s.calls[:0]}
+	*s = bundler{bundles: s.bundles[:0], calls: s.calls[:0], trial: s.trial}
 }
 
 // takeTurn implements holder. A bundle takes only turns that come at once.

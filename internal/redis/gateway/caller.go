@@ -67,7 +67,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 
 	c.mu.Lock()
 	for _, f := range commands {
-		f.Ticket = c.enter(f.Uses, now)
+		f.Ticket = c.enter(f.Uses, now, &f.TicketRoom)
 		c.lineUp(f)
 	}
 	for _, l := range c.opened {

@@ -41,9 +41,9 @@ func (c *caller) hungUpBy(by mono.Time) bool {
 }
 
 // enter takes in a command.
-func (c *caller) enter(uses admission.Footprint, now time.Time) *admission.Ticket {
+func (c *caller) enter(uses admission.Footprint, now time.Time, room *admission.Ticket) *admission.Ticket {
 	g := c.gateway
-	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), OnlyReads: c.onlyReads})
+	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), OnlyReads: c.onlyReads, Room: room})
 }
 
 // recall is for commands that are about to wait for their caller or for more turns at a node, which may take any time.

@@ -116,7 +116,7 @@ func TestAReadOfAPoolWaitsForTheReleaseOfItsLastClaim(t *testing.T) {
 func (g *Gateway) fences(key string) bool {
 	var uses admission.Footprint
 	uses.Add(admission.Reads, []byte(key))
-	read := (&caller{gateway: g, onlyReads: true}).enter(uses, time.Now())
+	read := (&caller{gateway: g, onlyReads: true}).enter(uses, time.Now(), nil)
 	defer g.leave(read, time.Time{})
 	return read != nil
 }
@@ -334,7 +334,7 @@ func (g *Gateway) takeInWrite(key string) *admission.Ticket {
 	var uses admission.Footprint
 	uses.Add(admission.Sets, []byte(key))
 	writer := &caller{gateway: g, connection: admission.Connection{HungUp: func(mono.Time) bool { return false }}}
-	return writer.enter(uses, time.Now())
+	return writer.enter(uses, time.Now(), nil)
 }
 
 func TestASurveyHasNoPlaceWhileItIsAtTheFence(t *testing.T) {

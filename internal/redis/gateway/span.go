@@ -52,7 +52,7 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 		c.guardRear(slot)
 	}
 	c.sequence.JoinSpan(&s.place, request)
-	f.Place, f.Ticket = &s.place, c.enter(f.Uses, time.Now())
+	f.Place, f.Ticket = &s.place, c.enter(f.Uses, time.Now(), &f.TicketRoom)
 	c.mu.Unlock()
 	c.detours.add(s, s.slots)
 	s.start()

@@ -152,7 +152,7 @@ func (c *caller) Flush(arrived time.Time) *wire.Error {
 		}
 		var uses admission.Footprint
 		uses.AddEverything()
-		f := &resp.Forwarded{Received: arrived, Ticket: c.enter(uses, time.Now())}
+		f := &resp.Forwarded{Received: arrived, Ticket: c.enter(uses, time.Now(), nil)}
 		defer func() { g.leave(f.Ticket, time.Now()) }()
 		if !g.awaitTicket(f.Ticket, cluster.deadline) || !f.Ticket.Launch(admission.Slow) {
 			return errFenced

@@ -112,6 +112,8 @@ type Forwarded struct {
 	usualEncoding [usualBytes]byte
 	usualReply    [usualBytes]byte
 	usualUses     [2]admission.Use
+	// TicketRoom is for the Upstream's Ticket.
+	TicketRoom admission.Ticket
 }
 
 // usualBytes is room for most commands, and for most replies.

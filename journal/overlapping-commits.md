@@ -36,6 +36,7 @@ The tails at the full load did not gain, and the worst run was one of the new de
 - The threads remain for other systems, for files that go through the cache, where the kernel would make the writes one after the other, and for a kernel that refuses the queue.
 - A system that took the call but ignored its flag would lose data in silence. So the queue is used only if a write with unknown flags is refused.
 - `RWF_DSYNC` covers only its own bytes. That is enough, since a start writes a doubtful last frame again, and never counts on a later sync to save it.
+- A write that lengthens its file takes the threads. An independent review recalled that ext4 synced the new length of such a direct write only from Linux 6.7 on. No such kernel was at hand to try.
 - Single writes go through the queue too. That deleted the store's calls of private functions of Go's runtime, which had only made the threads cheaper.
 
 ### Cutting the power under it

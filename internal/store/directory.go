@@ -34,12 +34,17 @@ func (d directory) openForWrites(name string) (vfs.File, error) {
 type directFile struct {
 	vfs.File
 	path string
+	// size is no more than the file's.
+	size int
 }
 
 // uncached returns an open file, which from now on bypasses the cache if it can.
 func (d directory) uncached(file vfs.File, name string) vfs.File {
-	if bypassCache(file) && d.fs == vfs.Default {
-		return directFile{file, d.join(name)}
+	if !bypassCache(file) || d.fs != vfs.Default {
+		return file
+	}
+	if info, err := file.Stat(); err == nil {
+		return &directFile{file, d.join(name), int(info.Size())}
 	}
 	return file
 }

@@ -97,7 +97,6 @@ func (h *head) writeWithEcho(f header, buffer []byte, at int) (err error) {
 		return h.queue.writeAndSync(frame)[0]
 	}
 	if f.blocks() <= echoBytes {
-		// The copy goes first, since the kernel may finish a write that lengthens the log before it takes another.
 		errs := h.queue.writeAndSync(write{e.file, buffer[:f.blocks()], e.next}, frame)
 		// A want of room is tried again, and must not hide a failure.
 		err = cmp.Or(unlessNoRoom(errs[1]), errs[0], errs[1])

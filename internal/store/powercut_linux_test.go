@@ -60,7 +60,7 @@ func TestTheKernelHasFlushedEveryAcknowledgedCommit(t *testing.T) {
 	must(t, err)
 	defer s.Close()
 	want := map[string]string{}
-	for i, size := range []int{10, 10, 5000, 10, 900_000, 10, 200_000, 10, 10} {
+	for i, size := range []int{10, 10, 5000, 10, 900_000, 10, 200_000, 10, 5000, 10} {
 		key, value := fmt.Sprint(i), strings.Repeat("v", size)
 		b := s.NewBatch()
 		b.Save(1, []byte(key+"="+value))

@@ -59,9 +59,10 @@ const (
 // writeAndSync makes writes durable at the same time, and returns when all have ended.
 func (q *queue) writeAndSync(writes ...write) (errs [mostWrites]error) {
 	for i, w := range writes {
-		// A write through the cache would be made within the call, and so before the other one.
-		file, ok := w.file.(directFile)
-		if !ok || !q.open(file) {
+		// A write through the cache would be made within the call, and so before the other one. And before Linux 6.7,
+		// ext4 could end a write that lengthens its file without having synced the new length.
+		file, ok := w.file.(*directFile)
+		if !ok || w.at+len(w.bytes) > file.size || !q.open(file) {
 			return writeAndSyncOnThreads(writes...)
 		}
 		q.requests[i] = request{data: uint64(i), operation: iocbCmdPwrite, writeFlags: unix.RWF_DSYNC, fd: uint32(file.Fd()),
@@ -80,7 +81,7 @@ func (q *queue) writeAndSync(writes ...write) (errs [mostWrites]error) {
 	runtime.KeepAlive(writes)
 	for i, w := range writes {
 		if result := results[i]; result < 0 && syscall.Errno(-result) != syscall.EINTR {
-			errs[i] = &fs.PathError{Op: "write", Path: w.file.(directFile).path, Err: syscall.Errno(-result)}
+			errs[i] = &fs.PathError{Op: "write", Path: w.file.(*directFile).path, Err: syscall.Errno(-result)}
 		} else if result != int64(len(w.bytes)) {
 			errs[i] = writeAndSync(w.file, w.bytes, w.at) // It was not taken, or was cut short.
 		}
@@ -101,7 +102,7 @@ func (q *queue) await(writes int) []outcome {
 }
 
 // open reports whether the queue can be used. The file is one that is open for writes.
-func (q *queue) open(file directFile) bool {
+func (q *queue) open(file *directFile) bool {
 	if q.ended != nil || q.refused {
 		return !q.refused
 	}
@@ -121,7 +122,7 @@ func (q *queue) open(file directFile) bool {
 
 // heedsFlags submits a write of nothing, with flags that do not exist. An imitation of Linux that took it would
 // ignore the flag that asks for a sync, too.
-func (q *queue) heedsFlags(file directFile) bool {
+func (q *queue) heedsFlags(file *directFile) bool {
 	q.requests[0] = request{operation: iocbCmdPwrite, writeFlags: math.MaxUint32, fd: uint32(file.Fd())}
 	q.list[0] = &q.requests[0]
 	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, 1, uintptr(unsafe.Pointer(&q.list)))

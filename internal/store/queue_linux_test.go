@@ -25,16 +25,19 @@ func TestAQueueSyncsBothWritesAndTellsWhichFailed(t *testing.T) {
 	}
 	q := new(queue)
 	defer func() { must(t, q.close()) }()
-	if file, ok := writes[0].file.(directFile); !ok || !q.open(file) {
+	if file, ok := writes[0].file.(*directFile); !ok || !q.open(file) {
 		t.Skip("this system has no queue for direct writes")
+	}
+	if errs := q.writeAndSync(writes[:]...); errors.Join(errs[:]...) != nil || q.requests[0].length != 0 {
+		t.Fatalf("writes that lengthen their files have gone through the queue, or failed: %v", errs)
 	}
 	// A file that is open for reading fails as its write is submitted, and a misaligned write fails afterwards.
 	readOnly, err := dir.fs.Open(dir.join(names[0]))
 	must(t, err)
 	defer readOnly.Close()
 	faults := map[syscall.Errno]func(*write){
-		syscall.EBADF:  func(w *write) { w.file = directFile{readOnly, "file"} },
-		syscall.EINVAL: func(w *write) { w.at++ },
+		syscall.EBADF:  func(w *write) { w.file = &directFile{readOnly, "file", blockBytes * mostWrites} },
+		syscall.EINVAL: func(w *write) { w.bytes = w.bytes[1:] },
 	}
 	var round byte
 	for errno, spoil := range faults {

@@ -27,6 +27,11 @@ func writeAndSyncOnThreads(writes ...write) (errs [mostWrites]error) {
 	}
 	errs[last] = writeAndSync(writes[last].file, writes[last].bytes, writes[last].at)
 	others.Wait()
+	for i, w := range writes {
+		if file, ok := w.file.(*directFile); ok && errs[i] == nil {
+			file.size = max(file.size, w.at+len(w.bytes))
+		}
+	}
 	return errs
 }
 

@@ -128,6 +128,11 @@ func (b *benchFlags) run(cmd *cobra.Command) error {
 		defer file.Close()
 		c.Record = file
 	}
+	if c.Concurrency == 0 {
+		if core, left := onsale.LeaveDiskCore(); left {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The generator keeps off core %d, which serves the disk's interrupts.\n", core)
+		}
+	}
 	report, err := onsale.Run(ctx, c)
 	if err != nil {
 		return err

@@ -86,8 +86,7 @@ func (m *monitor) endRound() {
 		syncing = now.Sub(disk.cutAt)
 	}
 	var requests uint64
-	for i, h := range c.hosted {
-		c.hosted[min(i+lookahead, len(c.hosted)-1)].prefetch(ensemble.ForRead)
+	for h := range c.allHosted() {
 		h.mu.Lock()
 		requests += h.Requests()
 		h.mu.Unlock()

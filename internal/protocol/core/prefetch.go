@@ -1,6 +1,8 @@
 package core
 
 import (
+	"iter"
+
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
@@ -107,6 +109,24 @@ func (s *schedule) prefetchForTicks(seats []uint32, now mono.Time) {
 	}
 	for _, h := range peers {
 		h.Peer.Prefetch(table.FromPeer, ensemble.ForTick)
+	}
+}
+
+// allHosted yields every peer, for the rounds that stop all lanes several times a second. It loads their counts and gauges
+// some way ahead.
+func (c *Core) allHosted() iter.Seq[*hosted] {
+	return func(yield func(*hosted) bool) {
+		last := len(c.hosted) - 1
+		for i, h := range c.hosted {
+			if far := c.hosted[min(i+lookahead, last)]; far != nil { // or the compiler would read *far
+				prefetch.ToWrite(&far.mu, &far.mu)
+				prefetch.Value(&far.gauging)
+				far.PrefetchSelf(ensemble.ForCount)
+			}
+			if !yield(h) {
+				return
+			}
+		}
 	}
 }
 

@@ -86,7 +86,7 @@ func (s *steward) tick() {
 func (s *steward) measure() {
 	now := s.core.env.Now
 	var total placement.Heat
-	for _, h := range s.core.hosted {
+	for h := range s.core.allHosted() {
 		h.mu.Lock()
 		reads, writes := h.Work()
 		h.mu.Unlock()
@@ -105,7 +105,7 @@ func (s *steward) look() {
 	env := &s.core.env
 	s.queue, s.repairing = nil, nil
 	s.lookAt = s.measuredAt.Add(placement.GaugeWindow)
-	for _, h := range s.core.hosted {
+	for h := range s.core.allHosted() {
 		h.Repairing(s.noteRepair)
 		if h.RightfulHeir() != 0 {
 			s.queue = append(s.queue, h)

@@ -9,11 +9,13 @@ import (
 type Use uint8
 
 const (
-	// ForRead is a call of Read, ForWrite one of Submit or ReceiveWrite, ForAck one of ReceiveAck, and ForTick one of Tick.
+	// ForRead is a call of Read, ForWrite one of Submit or ReceiveWrite, ForAck one of ReceiveAck, ForTick one of Tick,
+	// and ForCount one of Work.
 	ForRead Use = iota
 	ForWrite
 	ForAck
 	ForTick
+	ForCount
 )
 
 // PrefetchSelf starts loading the part of the peer that a call will use. It reads nothing, and so may overlap with any call.
@@ -26,6 +28,8 @@ func (p *Peer) PrefetchSelf(use Use) {
 		prefetch.Range(&p.Mark, &p.View)
 	case use == ForWrite:
 		prefetch.ToWrite(&p.env, &p.Durable)
+	case use == ForCount:
+		prefetch.Range(&p.env, &p.writes)
 	case use == ForAck:
 		prefetch.Range(&p.env, &p.View.Version)
 	}

@@ -64,6 +64,7 @@ Every flag is also an environment variable, unless its help says otherwise:
 		userCommand(),
 		backupCommand(),
 		restoreCommand(),
+		exportCommand(),
 		openCommand(),
 		guardCommand(),
 		benchCommand(),

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -42,9 +41,6 @@ cluster used, even after the backup.`,
 	// because nothing is restored then, and a restore makes the same check anyway. Use it on stored backups from time to
 	// time. See journal/backup.md.
 	cmd.Flags().BoolVar(&options.Check, "check", false, "only check the backup; this needs no cluster")
-	cmd.Flags().Func("at", "restore the last cut at or before this `time` (default: the latest)", func(text string) (err error) {
-		options.At, err = operate.ParseMoment(text, time.Now())
-		return err
-	})
+	addAtFlag(cmd, "restore", &options.At)
 	return cmd
 }

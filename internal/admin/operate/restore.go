@@ -64,14 +64,7 @@ func (o Operator) Restore(ctx context.Context, dir string, options RestoreOption
 	if req.LeastVersion > compat.Release.Newest {
 		return fmt.Errorf("the backup needs cluster version %d, and this release knows %v: use a newer one", req.LeastVersion, compat.Release)
 	}
-	o.say("The backup is whole: %s, taken %s.", contents(b.Manifest), backup.Stamp(b.Started))
-	for _, file := range b.Skipped {
-		o.say("Warning: %s is damaged, so older files were read in its place. Check the disk.", file)
-	}
-	if !options.At.IsZero() {
-		o.say("That is the last cut at or before %s, and %v earlier.", backup.Stamp(options.At), options.At.Sub(b.Started).Truncate(time.Millisecond))
-	}
-	warnOfClosedSlots(o, b.Manifest)
+	describeBackup(o, b, options.At)
 	if options.Check {
 		return nil
 	}
@@ -99,6 +92,18 @@ func (o Operator) Restore(ctx context.Context, dir string, options RestoreOption
 		o.printHowToOpen(status.Address, "The cluster is")
 	}
 	return err
+}
+
+// describeBackup is given the time that was asked for, or zero.
+func describeBackup(o Operator, b *backup.Backup, at time.Time) {
+	o.say("The backup is whole: %s, taken %s.", contents(b.Manifest), backup.Stamp(b.Started))
+	for _, file := range b.Skipped {
+		o.say("Warning: %s is damaged, so older files were read in its place. Check the disk.", file)
+	}
+	if !at.IsZero() {
+		o.say("That is the last cut at or before %s, and %v earlier.", backup.Stamp(at), at.Sub(b.Started).Truncate(time.Millisecond))
+	}
+	warnOfClosedSlots(o, b.Manifest)
 }
 
 // commandToResume names the cut, since "10 minutes ago" and the latest cut both move on.

@@ -11,9 +11,8 @@ func (tx *Txn) Restore(e table.Entry) {
 		return
 	}
 	if e.IsPool() {
-		var p pool
-		if p.readSums(e); p.lasting {
-			Pools{tx}.SetCapacity(e.Key, p.capacity)
+		if capacity, lasting := CapacityOf(e); lasting {
+			Pools{tx}.SetCapacity(e.Key, capacity)
 		}
 		return
 	}
@@ -30,4 +29,11 @@ func (tx *Txn) Restore(e table.Entry) {
 	} else {
 		tx.change(e)
 	}
+}
+
+// CapacityOf returns that of a stored pool. Unless the pool is lasting, a take has made it, and it ends with its last claim.
+func CapacityOf(e table.Entry) (capacity int64, lasting bool) {
+	var p pool
+	p.readSums(e)
+	return p.capacity, p.lasting
 }

@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"time"
+	"unicode/utf8"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// exportFormat is the version of the lines that Export writes, which docs/operations.md describes.
+const exportFormat = 1
+
+// Line is one of an export. The first has the type "export" and the last "end", so that a file which was cut short can be told.
+// Text that is not UTF-8 is in the field whose name ends in _base64.
+type Line struct {
+	Type string `json:"type"`
+
+	Format  int       `json:"format,omitzero"`
+	Cluster string    `json:"cluster,omitzero"`
+	At      time.Time `json:"at,omitzero"`
+	Prefix  *string   `json:"prefix,omitzero"`
+	Keys    *int      `json:"keys,omitzero"`
+
+	Key         *string `json:"key,omitzero"`
+	KeyBase64   []byte  `json:"key_base64,omitzero"`
+	Value       *string `json:"value,omitzero"`
+	ValueBase64 []byte  `json:"value_base64,omitzero"`
+	Pool        *string `json:"pool,omitzero"`
+	PoolBase64  []byte  `json:"pool_base64,omitzero"`
+
+	Amount   int64  `json:"amount,omitzero"`
+	Capacity *int64 `json:"capacity,omitzero"`
+	// EndsWithClaims is set for a pool that a take has made.
+	EndsWithClaims bool `json:"ends_with_claims,omitzero"`
+	Guarded        bool `json:"guarded,omitzero"`
+	Reserve        int  `json:"reserve,omitzero"`
+	// Left is the microseconds that a duration had to go, and Expires is a date.
+	Left    int64     `json:"left_us,omitzero"`
+	Expires time.Time `json:"expires,omitzero"`
+}
+
+// Export writes the keys that have a prefix as JSON Lines, as a restore would make them, and returns how many there are. A pool comes
+// with all its claims, if it or any of those has the prefix. Saved replies are left out. Progress is as for Load.
+func (b *Backup) Export(ctx context.Context, w io.Writer, prefix string, progress func(left int)) (keys int, err error) {
+	out := bufio.NewWriter(w) // It keeps the first error, for Flush.
+	lines := json.NewEncoder(out)
+	lines.SetEscapeHTML(false)
+	err = lines.Encode(Line{Type: "export", Format: exportFormat, Cluster: b.Cluster, At: b.Started.UTC(), Prefix: &prefix})
+	left := b.Total().Keys
+	for file := 0; file < len(b.Files) && err == nil; file++ {
+		var writing error
+		reading := b.visitPrefix(ctx, file, []byte(prefix), func(e table.Entry) {
+			keys, writing = keys+1, cmp.Or(writing, lines.Encode(lineOf(e)))
+		})
+		left, err = left-b.Files[file].Keys, cmp.Or(reading, writing)
+		progress(left)
+	}
+	if err != nil {
+		return keys, err
+	}
+	return keys, cmp.Or(lines.Encode(Line{Type: "end", Keys: &keys}), out.Flush())
+}
+
+// visitPrefix reads a file a second time if it has pools to export. A pool and its claims share a slot, and so a file.
+func (b *Backup) visitPrefix(ctx context.Context, file int, prefix []byte, visit func(table.Entry)) error {
+	pools := map[string]bool{}
+	err := b.reread(ctx, file, func(e table.Entry) {
+		switch e, restored := e.Settled(b.isCommitted); {
+		case !restored || e.Kind == table.Saved || table.IsReserved(e.Key) || !bytes.HasPrefix(e.Key, prefix):
+		case poolOf(e) != nil:
+			pools[string(poolOf(e))] = true
+		default:
+			visit(e)
+		}
+	})
+	if err != nil || len(pools) == 0 {
+		return err
+	}
+	return b.reread(ctx, file, func(e table.Entry) {
+		if e, restored := e.Settled(b.isCommitted); restored && poolOf(e) != nil && pools[string(poolOf(e))] {
+			visit(e)
+		}
+	})
+}
+
+// poolOf returns a pool's own key or that of a claim's pool, and otherwise nil.
+func poolOf(e table.Entry) []byte {
+	if e.IsPool() {
+		return e.Key
+	}
+	return table.ReadClaim(e).Pool
+}
+
+func lineOf(e table.Entry) (l Line) {
+	l.Key, l.KeyBase64 = textOr(e.Key)
+	switch claim := table.ReadClaim(e); {
+	case e.IsPool():
+		capacity, lasting := kv.CapacityOf(e)
+		l.Type, l.Capacity, l.EndsWithClaims = "pool", &capacity, !lasting
+		return l
+	case e.Form() == table.ClaimForm:
+		l.Type, l.Amount, l.Capacity = "claim", claim.Amount, &claim.Capacity
+		l.Pool, l.PoolBase64 = textOr(claim.Pool)
+	default:
+		shown, _ := e.Shown()
+		l.Type, l.Guarded, l.Reserve = "string", e.Guarded, e.Reserve()
+		l.Value, l.ValueBase64 = textOr(shown.Value)
+	}
+	if e.Expiry.IsDuration() {
+		l.Left = e.Expiry.End()
+	} else if e.Expiry != 0 {
+		l.Expires = time.UnixMicro(e.Expiry.End()).UTC()
+	}
+	return l
+}
+
+func textOr(b []byte) (text *string, binary []byte) {
+	if utf8.Valid(b) {
+		return new(string(b)), nil
+	}
+	return nil, b
+}

@@ -171,7 +171,7 @@ func (d *conductor) proceed(b *batch, steps []basket.Step) {
 			s.start(b)
 		}
 	}
-	if usher != nil && d.usher(usher, outlook, held) && outlook.Intent == basket.Refusing {
+	if usher != nil && d.usher(usher, outlook, held) {
 		pauses = true // The request that it waits for may need its place.
 	}
 	if call != nil && (known || pauses) {

@@ -5,14 +5,14 @@ import "github.com/brightgate/tutti/internal/protocol/basket"
 // Usher keeps a Span in order with the others of its caller.
 type Usher interface {
 	// Admit is asked before each round of steps that write. It calls answer once, at any time and on any goroutine, and reports
-	// whether it has yet to. If the answer is no, the call ends with ErrNotApplied.
-	Admit(o basket.Outlook, answer func(yes bool)) (waits bool)
+	// whether that may take long. If the answer is no, the call ends with ErrNotApplied.
+	Admit(o basket.Outlook, answer func(yes bool)) (parks bool)
 	// HeldUp is told that the request has had to wait for another.
 	HeldUp()
 }
 
 // usher sends the steps that an Outlook holds, if and when they are admitted.
-func (d *conductor) usher(u Usher, o basket.Outlook, held []*stepCall) (waits bool) {
+func (d *conductor) usher(u Usher, o basket.Outlook, held []*stepCall) (parks bool) {
 	if o.HeldUp {
 		u.HeldUp()
 	}

@@ -91,6 +91,8 @@ var sequenceBugs = []mutant{
 		[]edit{{"protocol/admission", "= later.mayPass || enough,", "= enough,"}}},
 	{"passed-basket-is-refused", "a basket is refused by a check that a later one has passed",
 		[]edit{{"protocol/admission", "earlier.passed = true;", "earlier.passed = false;"}}},
+	{"passed-basket-goes-by-an-old-check", "a basket gives up for a later one, though that has left it enough",
+		[]edit{{"protocol/admission", "case st.startedLate:", "case true:"}}},
 	{"release-passes-takes", "a take gets what a later release gives back, though few are waiting",
 		[]edit{{"protocol/admission", "isUnsettledTake) <= Crowd {", "isUnsettledTake) <= 1 {"}}},
 }

@@ -185,15 +185,17 @@ func (g *gateway) mayStart(c *convoy) bool {
 	if p == nil {
 		return true
 	}
-	p.Wake = func(answered mono.Time) { g.resume(c, answered.Sub(g.instant(0))) }
+	p.Wake = func() { g.advance(c) }
 	starts, wakes := p.Start()
-	wakes.Run(0)
+	if wakes.Run(); starts {
+		c.answered = max(c.answered, p.Answered().Sub(g.instant(0)))
+	}
 	return starts
 }
 
 func (g *gateway) vacate(c *convoy, p *admission.Place) {
 	if p != nil {
-		c.from.sequence.Leave(p).Run(g.instant(c.answered))
+		c.from.sequence.Leave(p, g.instant(c.answered)).Run()
 	}
 }
 

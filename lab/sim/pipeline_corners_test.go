@@ -71,9 +71,29 @@ func TestARefusalFromBeforeAReleaseIsCheckedAgainWhateverWasTakenSince(t *testin
 	s := new(scriptedSequence)
 	release := s.joining(t, "CAS.DO release DEL {p}old")
 	p := s.takers(t, 2)
-	s.Leave(release.Place)
+	s.Leave(release.Place, 0)
 	p[0].expect(t, admission.Send, basket.Committing, 0)
 	p[1].expect(t, admission.Restart, basket.Refusing, basket.TooFew)
+}
+
+func TestABasketThatHasBeenPassedGivesUpOnlyAfterAFreshCheck(t *testing.T) {
+	p := new(scriptedSequence).takers(t, 2)
+	p[1].expect(t, admission.Send, basket.Committing, 1)
+	p[0].expect(t, admission.Restart, basket.Refusing, basket.TooFew)
+	p[0].Start()
+	p[0].expect(t, admission.GiveUp, basket.Refusing, basket.TooFew)
+}
+
+func TestAReleaseThatGoesInABurstHasLostNoTimeBehindTakesThatWereServed(t *testing.T) {
+	s := new(scriptedSequence)
+	served, first := s.takers(t, 1)[0], s.joining(t, "CAS.DO first DEL {p}a")
+	s.takers(t, admission.Crowd+1)
+	second := s.joining(t, "CAS.DO second DEL {p}b")
+	s.Leave(served.Place, 7)
+	first.Start()
+	if starts, _ := second.Start(); !starts || second.Answered() != 7 {
+		t.Errorf("it is %t that it starts, and its time counts from %d", starts, second.Answered())
+	}
 }
 
 func TestReleasesGoInABurstOnlyAmongACrowdOfTakes(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/redis/command"
@@ -146,7 +145,7 @@ func (o *pipedOrder) args() (args command.Args) {
 }
 
 func (o *pipedOrder) join() {
-	o.place.Wake = func(mono.Time) { o.resume() }
+	o.place.Wake = o.resume
 	call := callOf(o.args())
 	if _, err := call.Slot(); err != nil {
 		o.request, _, _ = basket.ParseAny(call.Args)
@@ -180,7 +179,7 @@ func (o *pipedOrder) resume() {
 
 func (o *pipedOrder) start() bool {
 	starts, wakes := o.place.Start()
-	wakes.Run(0)
+	wakes.Run()
 	return starts
 }
 
@@ -196,14 +195,14 @@ func (o *pipedOrder) Admit(outlook basket.Outlook, answer func(bool)) bool {
 }
 
 // HeldUp implements client.Usher.
-func (o *pipedOrder) HeldUp() { o.place.Yield().Run(0) }
+func (o *pipedOrder) HeldUp() { o.place.Yield().Run() }
 
 func (o *pipedOrder) ask(isRepeat bool) {
 	verdict, wakes := o.place.Ask(o.outlook, isRepeat)
 	o.say(nil, "%s has verdict %d on %+v", o.words[1], verdict, o.outlook)
 	refuses := o.outlook.Intent == basket.Refusing
 	switch {
-	case verdict == admission.Wait:
+	case verdict == admission.Wait || verdict == admission.Park:
 		o.reach(map[bool]string{false: "basket waits to mark", true: "basket waits to refuse"}[refuses])
 		return
 	case verdict == admission.Restart:
@@ -218,7 +217,7 @@ func (o *pipedOrder) ask(isRepeat bool) {
 	if answer(verdict == admission.Send); verdict == admission.Send && o.outlook.Intent == basket.Marking {
 		o.HeldUp()
 	}
-	wakes.Run(0)
+	wakes.Run()
 }
 
 func (o *pipedOrder) ended(reply any, err error) {
@@ -236,7 +235,7 @@ func (o *pipedOrder) ended(reply any, err error) {
 		return
 	}
 	o.note(reply, err)
-	o.sequence.Leave(&o.place).Run(0)
+	o.sequence.Leave(&o.place, 0).Run()
 }
 
 // note puts a reply in the form that the model gives.

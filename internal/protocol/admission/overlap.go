@@ -28,8 +28,10 @@ type Verdict uint8
 const (
 	// Send them, and then Yield.
 	Send Verdict = iota
-	// Wait until it is woken, and ask again.
+	// Wait until it is woken, and ask again. That is only for a round of reads.
 	Wait
+	// Park is like Wait, but may last until others have started and ended.
+	Park
 	// Restart means that it must end unapplied, and then Start again.
 	Restart
 	// GiveUp means that it must end unapplied.
@@ -57,7 +59,7 @@ func (p *Place) Yield() Wakes {
 	return p.changed()
 }
 
-// Ask comes before each round of a basket's steps that write. After a Wait it is repeated with the same Outlook.
+// Ask comes before each round of a basket's steps that write. After a Wait or a Park it is repeated with the same Outlook.
 func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 	// A change of leader may have turned its decision down.
 	switch {
@@ -116,7 +118,7 @@ func (p *Place) askToMark(o basket.Outlook) Verdict {
 			return Restart
 		case deprives:
 			others.lane.park(p)
-			return Wait
+			return Park
 		}
 	}
 	return Send
@@ -144,10 +146,7 @@ func (p *Place) askToCommit(o basket.Outlook) Verdict {
 
 func (p *Place) askToRefuse(o basket.Outlook) Verdict {
 	for st := range p.stakes {
-		switch found := st.outcome(o); {
-		case found == fails && st.passed:
-			return GiveUp
-		case st.mayPass && int(st.clause) == o.Failed, st.mayFail && int(st.clause) < o.Failed:
+		if st.mayPass && int(st.clause) == o.Failed || st.mayFail && int(st.clause) < o.Failed {
 			return Restart
 		}
 	}
@@ -160,7 +159,16 @@ func (p *Place) askToRefuse(o basket.Outlook) Verdict {
 			ahead = others.nearest(st.isUnsettledRival)
 		}
 		if p.sleepsOn(ahead) {
-			return Wait
+			return Park
+		}
+	}
+	for st := range p.stakes {
+		switch {
+		case st.outcome(o) != fails || !st.passed:
+		case st.startedLate:
+			return GiveUp
+		default:
+			return Restart // Its check may be from before the later one's.
 		}
 	}
 	return Send

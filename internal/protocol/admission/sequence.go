@@ -25,15 +25,16 @@ type Sequence struct {
 type lane struct {
 	slot   uint16
 	stakes []stake
+	// answered is when the cluster last answered one of their commands.
+	answered mono.Time
 	// parked are waiting for any change among the takes, since the units that they would find are for earlier ones.
 	parked []*Place
 }
 
 // Place is a command's stay in a Sequence. It must not move meanwhile.
 type Place struct {
-	// Wake is called when a wait may be over, so that the command asks again. The time is when the cluster last answered a
-	// command that it has waited for, or zero.
-	Wake func(answered mono.Time)
+	// Wake is called when a wait may be over, so that the command asks again.
+	Wake func()
 
 	number uint64
 	// lanes is nil once it has left.
@@ -67,9 +68,9 @@ const (
 type Wakes []*Place
 
 // Run wakes them in order. It must not be called under a lock that they need.
-func (w Wakes) Run(answered mono.Time) {
+func (w Wakes) Run() {
 	for _, p := range w {
-		p.Wake(answered)
+		p.Wake()
 	}
 }
 
@@ -185,10 +186,19 @@ func (p *Place) Start() (starts bool, _ Wakes) {
 	p.phase, p.behind, p.sawRelease = running, 0, false
 	var wakes Wakes
 	for st, others := range p.stakes {
-		st.mayPass, st.mayFail, st.least = false, false, unknownLeft
+		st.mayPass, st.mayFail, st.least, st.startedLate = false, false, unknownLeft, st.passed
 		p.behind, wakes = max(p.behind, st.rivalsAhead(others)), st.beginBurst(others, wakes)
 	}
 	return true, wakes
+}
+
+// Answered returns from when the time of a command that has waited starts afresh, or zero. Time that it spends behind
+// commands which are being served is not held against it.
+func (p *Place) Answered() (latest mono.Time) {
+	for _, l := range p.lanes {
+		latest = max(latest, l.answered)
+	}
+	return latest
 }
 
 // Behind is for the Request of a basket that has just started.
@@ -229,8 +239,9 @@ func (p *Place) changed() (wakes Wakes) {
 	return wakes
 }
 
-// Leave ends the stay of a command, which has applied or never will, and is not waiting to be woken.
-func (s *Sequence) Leave(p *Place) Wakes {
+// Leave ends the stay of a command, which has applied or never will, and is not waiting to be woken. The time is when the
+// cluster last answered it, or a command that it waited for. It may be zero.
+func (s *Sequence) Leave(p *Place, answered mono.Time) Wakes {
 	for st, others := range p.stakes {
 		st.tellOfRelease(others)
 	}
@@ -238,6 +249,7 @@ func (s *Sequence) Leave(p *Place) Wakes {
 	p.ahead = nil
 	for _, l := range p.lanes {
 		from, to := l.find(p)
+		l.answered = max(l.answered, answered)
 		if l.stakes = slices.Delete(l.stakes, from, to); len(l.stakes) == 0 {
 			delete(s.lanes, l.slot)
 		}

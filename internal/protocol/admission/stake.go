@@ -24,8 +24,8 @@ type stake struct {
 	role   role
 	// mayPass and mayFail say how the clause might fare now, to judge by the earlier commands that have been settled since this one started.
 	mayPass, mayFail bool
-	// passed is set once a later basket with the same check or pool has been let commit.
-	passed bool
+	// passed is set once a later basket with the same check or pool has been let commit. startedLate is set if this one has started since.
+	passed, startedLate bool
 	// inBurst is set for a release that goes along with an earlier one.
 	inBurst bool
 }

@@ -167,8 +167,12 @@ func (l *line) mayStart() bool {
 	if p == nil {
 		return true
 	}
-	p.Wake = func(answered mono.Time) { l.takeTurn(l.caller.gateway.pauses.timeOf(answered)) }
-	return l.caller.start(p)
+	p.Wake = l.advance
+	starts, answered := l.caller.start(p)
+	if starts {
+		l.answered = later(l.answered, answered)
+	}
+	return starts
 }
 
 // retryPause is as long again as the line has waited already. A flood has tens of thousands of lines, whose

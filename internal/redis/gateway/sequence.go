@@ -9,13 +9,14 @@ import (
 
 // This file gives a caller's admission.Sequence its lock and its clock.
 
-// start reports whether a command may be sent. If not, its place is woken later.
-func (c *caller) start(p *admission.Place) bool {
+// start reports whether a command may be sent, and when one that it may have waited for was last answered. If it may not, its place is woken later.
+func (c *caller) start(p *admission.Place) (starts bool, answered time.Time) {
 	c.mu.Lock()
 	starts, wakes := p.Start()
+	answered = c.gateway.pauses.timeOf(p.Answered())
 	c.mu.Unlock()
-	wakes.Run(0)
-	return starts
+	wakes.Run()
+	return starts, answered
 }
 
 // mayStart only asks. The place may be nil.
@@ -34,9 +35,9 @@ func (c *caller) vacate(p *admission.Place, answered time.Time) {
 		return
 	}
 	c.mu.Lock()
-	wakes := c.sequence.Leave(p)
+	wakes := c.sequence.Leave(p, c.gateway.pauses.instant(answered))
 	c.mu.Unlock()
-	wakes.Run(c.gateway.pauses.instant(answered))
+	wakes.Run()
 }
 
 // rearguard follows the lines and bundles of a slot that have no places, and holds one for them all. So a caller that sends
@@ -62,9 +63,9 @@ func (c *caller) guardRear(slot int) {
 func (r *rearguard) takeTurn(answered time.Time) {
 	c := r.caller
 	c.mu.Lock()
-	next, wakes := c.order.Leave(&r.turn), c.sequence.Leave(&r.place)
+	next, wakes := c.order.Leave(&r.turn), c.sequence.Leave(&r.place, c.gateway.pauses.instant(answered))
 	c.mu.Unlock()
-	if wakes.Run(c.gateway.pauses.instant(answered)); next != nil {
+	if wakes.Run(); next != nil {
 		next.Holder.takeTurn(answered)
 	}
 }
@@ -76,12 +77,12 @@ type plea struct {
 }
 
 // Admit implements client.Usher.
-func (s *span) Admit(o basket.Outlook, answer func(yes bool)) (waits bool) {
+func (s *span) Admit(o basket.Outlook, answer func(yes bool)) (parks bool) {
 	s.asking = plea{o, answer}
 	return s.ask(false)
 }
 
-func (s *span) ask(isRepeat bool) (waits bool) {
+func (s *span) ask(isRepeat bool) (parks bool) {
 	c, q := s.caller, s.asking
 	verdict, wakes := admission.Restart, admission.Wakes(nil)
 	// After a long wait, its ticket has lapsed, and it may have been given more time.
@@ -90,18 +91,14 @@ func (s *span) ask(isRepeat bool) (waits bool) {
 		verdict, wakes = s.place.Ask(q.outlook, isRepeat)
 		c.mu.Unlock()
 	}
-	if verdict == admission.Wait {
-		return true
+	if verdict == admission.Wait || verdict == admission.Park {
+		return verdict == admission.Park
 	}
 	s.asking, s.verdict = plea{}, verdict
-	switch q.answer(verdict == admission.Send); {
-	case verdict != admission.Send:
-		wakes.Run(0)
-	case q.outlook.Intent == basket.Marking:
+	if q.answer(verdict == admission.Send); verdict == admission.Send && q.outlook.Intent == basket.Marking {
 		s.HeldUp()
-	case len(wakes) > 0:
-		wakes.Run(c.gateway.pauses.instant(time.Now()))
 	}
+	wakes.Run()
 	return false
 }
 
@@ -110,5 +107,5 @@ func (s *span) HeldUp() {
 	s.caller.mu.Lock()
 	wakes := s.place.Yield()
 	s.caller.mu.Unlock()
-	wakes.Run(0)
+	wakes.Run()
 }

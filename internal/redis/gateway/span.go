@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/redis/resp"
@@ -46,7 +45,7 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 	s := &span{caller: c, account: c.account, command: f, request: request, several: several, slots: f.Uses.Slots()}
 	s.room, s.answered = f.ReplyLimit/valueCopies, f.Arrived
 	s.call.Done = func(*client.Call) { s.ended() }
-	s.place.Wake = func(answered mono.Time) { s.resume(c.gateway.pauses.timeOf(answered)) }
+	s.place.Wake = s.resume
 	c.mu.Lock()
 	for _, slot := range s.slots {
 		c.guardRear(slot)
@@ -58,20 +57,28 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 	s.start()
 }
 
-// resume follows a wait for other commands. The time is as for a holder's takeTurn.
-func (s *span) resume(answered time.Time) {
-	if s.answered = later(s.answered, answered); s.asking.answer != nil {
+// resume follows a wait in the sequence.
+func (s *span) resume() {
+	if s.asking.answer != nil {
 		s.ask(true)
 	} else {
 		s.start()
 	}
 }
 
+// startAfter follows any other wait. The time is as for a holder's takeTurn.
+func (s *span) startAfter(answered time.Time) {
+	s.answered = later(s.answered, answered)
+	s.start()
+}
+
 func (s *span) start() {
 	c, f := s.caller, s.command
-	if !c.start(&s.place) {
+	starts, answered := c.start(&s.place)
+	if !starts {
 		return
 	}
+	s.answered = later(s.answered, answered)
 	s.started, s.verdict, s.request.Behind = time.Now(), admission.Send, s.place.Behind()
 	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
 	s.call.Timeout = deadline.Sub(s.started)
@@ -87,7 +94,7 @@ func (s *span) start() {
 		time.AfterFunc(retryAfter, s.start)
 	case f.Ticket.Stage() == admission.Waiting:
 		s.HeldUp()
-		c.gateway.awaitFence(f.Ticket, deadline, s.resume)
+		c.gateway.awaitFence(f.Ticket, deadline, s.startAfter)
 	default:
 		s.call.Span(client.Span{Request: *s.request, Several: s.several, Room: s.room, Sender: s, Usher: s,
 			Payer: c.payer, Group: c.gateway.sources.groupOf(c.source, f.Writes)})

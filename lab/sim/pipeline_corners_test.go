@@ -96,6 +96,22 @@ func TestAReleaseThatGoesInABurstHasLostNoTimeBehindTakesThatWereServed(t *testi
 	}
 }
 
+func TestTheEndOfADeepPipelineOnOnePoolWaitsToStart(t *testing.T) {
+	s := new(scriptedSequence)
+	ahead := s.takers(t, 1000)
+	last := s.joining(t, "CAS.DO last TAKE {p} {p}last 1")
+	for left := 0; left < len(ahead); left++ {
+		if starts, _ := last.Start(); starts {
+			if left == 0 || left > len(ahead)-100 {
+				t.Errorf("it starts with %d ahead", len(ahead)-left)
+			}
+			return
+		}
+		s.Leave(ahead[left].Place, 0)
+	}
+	t.Error("it overlaps none")
+}
+
 func TestReleasesGoInABurstOnlyAmongACrowdOfTakes(t *testing.T) {
 	for _, takes := range []int{admission.Crowd, admission.Crowd + 1} {
 		s := new(scriptedSequence)

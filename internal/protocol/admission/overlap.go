@@ -339,7 +339,7 @@ func (st *stake) beginBurst(others neighbours, wakes Wakes) Wakes {
 	if st.role != releases || st.inBurst || count(others.later, isUnsettledTake) <= Crowd {
 		return wakes
 	}
-	for i := range others.later {
+	for i := range min(len(others.later), mostAhead) {
 		if later := &others.later[i]; isRelease(later) && later.place.phase == unstarted {
 			later.inBurst, wakes = true, later.place.rouse(wakes)
 		}

@@ -159,8 +159,17 @@ func (n neighbours) nearest(matches func(*stake) bool) *Place {
 	return nil
 }
 
+// mostAhead is how many stakes may be ahead of a command that starts. That is some 200 orders, which keep a pool busy. More would
+// only queue at its leader, where their time runs, and every change here would have to look at them all.
+const mostAhead = 384
+
 // obstacle returns an earlier place that keeps a command from starting, or nil.
 func (p *Place) obstacle() *Place {
+	for _, l := range p.lanes {
+		if from, _ := l.find(p); from > mostAhead && p.spans {
+			return l.stakes[from-mostAhead-1].place
+		}
+	}
 	for st, others := range p.stakes {
 		if ahead := cmp.Or(others.nearest(st.conflictsWith), st.awaitedAtPools(others)); ahead != nil {
 			return ahead

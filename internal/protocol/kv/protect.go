@@ -66,8 +66,10 @@ func (tx *Txn) protected(key []byte) (table.Entry, bool) {
 	if tx.draft != nil {
 		return tx.draft.fetchProtected(key)
 	}
-	if e, _ := tx.basis.get(key, table.HashAmong(tx.Hints, key)); isProtected(&e) {
-		return tx.load(key)
+	var e table.Entry
+	if tx.basis.read(key, table.HashAmong(tx.Hints, key), &e) && isProtected(&e) {
+		present := tx.use(key, &e, true)
+		return e, present
 	}
 	return table.Entry{}, false
 }

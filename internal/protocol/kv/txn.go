@@ -175,10 +175,15 @@ func (tx *Txn) read(key []byte, e *table.Entry) (present bool) {
 		*e, present = tx.draft.fetch(key)
 		return present
 	}
+	return tx.use(key, e, tx.basis.read(key, table.HashAmong(tx.Hints, key), e))
+}
+
+// use is the rest of read, given what the basis has for the key.
+func (tx *Txn) use(key []byte, e *table.Entry, stored bool) (present bool) {
 	if q := tx.basis.Queue; !q.isEmpty() {
 		q.noteUse(tx, key)
 	}
-	if present = tx.basis.read(key, table.HashAmong(tx.Hints, key), e); present {
+	if stored {
 		tx.depends = max(tx.depends, e.Version)
 		present = e.Expiry == 0 || tx.surelyRuns(e.Expiry) || !tx.ended(*e)
 	} else if !tx.basis.Settled && !tx.basis.ErasuresSettled && len(tx.basis.Replaced) == 0 {

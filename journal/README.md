@@ -19,6 +19,8 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [tickets-and-positions](tickets-and-positions.md) | baskets without reservations, stored aborts or placing; which version a key gets; what a refusal needs |
 | [remnants](remnants.md) | no verdict tears a basket, at no further write |
 | [frames](frames.md) | replies in any order between Tutti's own processes; workers; what order had been doing unseen |
+| [tail-of-reads](tail-of-reads.md) | a read p99 that was the generator's lag; reads that waited for other keys |
+| [short-path](short-path.md) | what a write costs; loops against lanes; a checksum that could lose five disks; the distance to the roofline |
 | [whole-orders](whole-orders.md) | a benchmark of a shop's sale through stock clients, and its first results |
 | [three-packages](three-packages.md) | splitting `kv` into the table, transactions and marks; why two caps on size were removed |
 | [prefer-and-rebalance](prefer-and-rebalance.md) | two commands that could undo each other; a fence that goes by what a command changes |

@@ -48,6 +48,23 @@ The first version put off only prepares, in a list of their own, and so left out
 
 The winner of a returned unit used to make its client believe that the pool had plenty, so the takes behind it skipped their checks and marked their seats. A pool now has plenty only if 256 more such takes would fit.
 
+On a quiet machine of 32 cores, five nodes and a gateway had 16. These are three runs of each, in turn, of the commit that brought both changes and of its parent.
+
+```sh
+go run -C bench ./shop -tutti /path/to/tutti -clients rueidis-pool -rates 2400,7000 -duration 7s -settle 5s
+```
+
+| At 2,400 orders a second, ms: median (range) | Before | After |
+|---|--:|--:|
+| A winning hold's p50 | 8.2 (8.0–8.3) | 8.1 (7.8–8.4) |
+| Its p99 | 41 (38–62) | 15 (14–17) |
+| The longest | 233 (195–236) | 48 (36–50) |
+| The hottest show's p99 before it sold out | 16 (15–33) | 15 (15–18) |
+| And after | 175 (161–192) | 23 (20–25) |
+| A payment's or a release's p99 | 14 (14–14) | 14 (13–15) |
+
+Both were overloaded at 7,000 a second, and won about 3,000 and 3,150.
+
 ## What is left
 
 - The horizon is not held against anybody else, such as a read of a key that is due in the pool's ensemble, and a script's release is not put off. A steady stream of those still makes losers wait.

@@ -150,7 +150,7 @@ func (d *conductor) proceed(b *batch, steps []basket.Step) {
 			close(d.over)
 		}
 	}
-	pauses := !d.paused && slices.ContainsFunc(steps, func(s basket.Step) bool { return s.After > 0 })
+	pauses := !d.paused && slices.ContainsFunc(steps, func(s basket.Step) bool { return s.After > 0 || s.Waits })
 	d.paused = d.paused || pauses
 	timed := known && !d.paused && d.trouble == nil && len(result.Versions) > 0 && len(steps) > 0
 	var sender Sender

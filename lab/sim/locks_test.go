@@ -40,6 +40,7 @@ func TestTheHomesKeysAreLockedBeforeTheDecisionIsSent(t *testing.T) {
 		n.core.Read(0, new(kv.Txn), opFunc(func(tx *kv.Txn) { frozen = tx.Freeze() }))
 		s.require(!readsFrozen(frozen, "b"), "a script reads the key from a frozen copy")
 
+		s.exchange("SET {b}other x")
 		s.takeUpTo("", c, steps)
 		result, _, _ := c.Outcome()
 		got := s.exchange("CAS.GET b").reply

@@ -27,6 +27,9 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [logbook](logbook.md) | a hold could end early on a clone of its machine; why only the machine's memory can tell |
 | [zones](zones.md) | making good a lost zone without giving another a majority; choosing zones for peers and leaders |
 | [veto](veto.md) | how neighbours know that a disk is old; resuming with a majority; why a restart still needs a flag |
+| [steward](steward.md) | spreading hot leaders; handing leaderships back; where a failover's time goes |
+| [storms-that-end](storms-that-end.md) | three loops that kept elections going on too little CPU |
+| [room-for-plans](room-for-plans.md) | why no plan overfills a node; a replacement that must stay |
 | [planned-stop](planned-stop.md) | speaking to no older process; why a forgotten node is harmless; samples with baskets at every step |
 
 | The protocol | |
@@ -387,7 +390,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [S16](s16-overfull-followers-cannot-elect.md) | two overfull followers rebooted, one node died, and the ensemble stayed down |
 | [S17](s17-scripts-stall-after-a-freeze.md) | after a freeze, an ensemble's writing scripts stalled for as long again |
 | [S18](s18-certificates-and-wrong-clocks.md) | with TLS, a wrong clock kept a node out |
-| [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders (a storm on less CPU is open) |
+| [S19](s19-long-rounds-of-ticks.md) | 16,384 ensembles on two cores never elected leaders |
 | [S20](s20-too-many-open-files.md) | a node could not start again under the limit on open files that it had run under |
 | [S21](s21-backup-from-the-future.md) | a wrong clock on the operator's machine made a backup useless |
 | [S22](s22-volumes-mounted-one-by-one.md) | the runbook for missing volumes took ensembles down |

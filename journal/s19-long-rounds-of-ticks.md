@@ -33,3 +33,5 @@ still tick whenever a neighbour comes or goes. A remedy would have to lengthen l
 The warning about withdrawn writes blamed only the network, and now names the CPU first. `go test -v -tags clients -run TestKnownS19 ./e2e` is expected to fail.
 
 With [heartbeats that do not wait for data](heartbeats-apart.md), the storm ended in time in one run, and not in the next, in which the two nodes that we looked at had 338 and 441 of their 455 leaderships after 20 s. So it stays open.
+
+It was closed in 0.5.0: see [storms that end](storms-that-end.md).

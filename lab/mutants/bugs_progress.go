@@ -182,7 +182,7 @@ var progressBugs = []mutant{
 	{"last-holder-stands-first", "whoever has just failed as leader or candidate is first in line again",
 		[]edit{{"protocol/succession", "if id == t.holder { return mono.Never }", ""}}},
 	{"candidate-gets-no-turn", "a candidate that has been promised is neither left to finish nor made to rest",
-		[]edit{{"protocol/ensemble", "f.giveTurn(p.Promised.Node, p.env.Leases.Period())", ""}}},
+		[]edit{{"protocol/ensemble", "f.giveTurn(p.Promised.Node, min(p.env.Pace.Stretch(p.env.Leases.Period()), p.env.lastResort()))", ""}}},
 	{"heir-gets-no-turn", "an heir that never asks for a promise is not made to rest",
 		[]edit{{"protocol/ensemble", "f.giveTurn(heir, p.env.turn())", ""}}},
 	{"rests-never-grow", "a member that keeps failing is tried again just as often",

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -100,5 +101,48 @@ func TestANodeThatIsShortOfCPUTicksItsPeersInShortRounds(t *testing.T) {
 		})
 		s.await("the node stands in most of its ensembles", func() bool { return len(polled) > 300 })
 		s.require(longest < 8*time.Millisecond, "one event kept the node busy for %v", longest)
+	})
+}
+
+// chargeForSending makes a node pause for the processor time that its messages have cost.
+func (n *node) chargeForSending(each time.Duration) {
+	var owed time.Duration
+	n.onSend = func() {
+		if owed += each; owed == each {
+			n.w.after(0, func() { n.pause(owed); owed = 0 })
+		}
+	}
+}
+
+// The nodes have time enough to keep their leaders, until a pause of most of them costs every ensemble its own.
+func TestAStormOfElectionsOnTooLittleCPUEnds(t *testing.T) {
+	t.Parallel()
+	p := calm(5, 5)
+	p.lease, p.ensembles = admin.DefaultLease, 100
+	tell(t, p, func(s *story) {
+		s.settle()
+		whole := func() bool {
+			return !slices.ContainsFunc(s.ledgers, func(l *ledger) bool { return s.leader(l.id) == nil })
+		}
+		for _, n := range s.nodes {
+			n.chargeForSending(4 * time.Millisecond)
+		}
+		s.never(10, "an ensemble loses its leader before the pause", func() bool { return !whole() })
+		for _, n := range s.nodes[:3] {
+			s.await("the node runs", n.awake)
+			n.pause(2 * time.Second)
+		}
+		s.pass(2 * time.Second)
+		s.require(s.within(20*time.Second, whole), "all nodes have run for 20 s, and not every ensemble serves")
+		s.pass(15 * time.Second)
+		elections := func() (count uint64) {
+			for _, n := range s.nodes {
+				count += n.core.Stats().Elections
+			}
+			return count
+		}
+		before := elections()
+		s.pass(time.Minute)
+		s.require(elections() == before && whole(), "the storm begins again, with %d elections", elections()-before)
 	})
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/protocol/succession"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/wallclock"
 	"github.com/brightgate/tutti/internal/protocol/watch"
@@ -194,6 +195,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),
 		DiskLags:     cfg.DiskLags,
 		Hub:          cfg.Hub,
+		Pace:         new(succession.Pace),
 		Budgets:      new(ensemble.Budgets),
 	}}
 	c.env.LastLoss.Store(state.Name().Generation)

@@ -94,7 +94,9 @@ func (m *monitor) endRound() {
 	if c.env.Leases.Strained() {
 		m.judge.ForgetLag()
 	}
+	overran := m.judge.RoundOverran(now)
 	m.judge.EndRound(now, syncing, requests)
+	c.env.Pace.EndRound(overran || m.judge.Congested())
 	if m.judge.Congested() {
 		c.env.NoteCongestion()
 	}

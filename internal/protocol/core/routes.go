@@ -43,7 +43,7 @@ func (c *Core) route(id quorum.EnsembleID) meta.Route {
 	if rec.View.Has(route.Node) && !c.believedUnable(route.Node) {
 		return route
 	}
-	for next := range c.Meta().Succession(id, rec.View.Members(), rec.Preferred) {
+	for _, next := range c.Meta().Succession(new(meta.Order), id, rec.View.Members(), rec.Preferred) {
 		if route.Node = next; !c.believedUnable(next) {
 			break
 		}

@@ -77,7 +77,7 @@ func (s *steward) tick() {
 		s.queue = s.queue[1:]
 		h.mu.Lock()
 		if h.HandOver() {
-			s.turnAt = now.Add(min(shortestGap+time.Duration(h.heat.Peak())*gapPerHeat, longestGap))
+			s.turnAt = now.Add(min(s.core.env.Pace.Stretch(shortestGap)+time.Duration(h.heat.Peak())*gapPerHeat, longestGap))
 		}
 		s.core.release(h, now)
 	}

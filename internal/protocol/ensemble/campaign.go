@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -90,7 +91,7 @@ func (c *campaign) tick() mono.Time {
 // is under way and then for its own, and a step of a fetch may do so on this peer's disk as well.
 func (f *following) electionPatience() time.Duration {
 	env := f.peer.env
-	return env.stall() + f.slowestDiskWait() + env.diskWait(env.SyncTime(env.Self))
+	return min(env.Pace.Stretch(env.stall()), 8*env.stall()) + f.slowestDiskWait() + env.diskWait(env.SyncTime(env.Self))
 }
 
 // slowestDiskWait is how long an answer may wait for the disk of any other member that is up.
@@ -122,14 +123,15 @@ func (c *campaign) ask() {
 	p, env := c.peer, c.peer.env
 	// Peers stop supporting a silent leader at almost the same moment, so the first retries
 	// come quickly, and the very first with the next round of ticks.
-	c.askAt = env.Now.Add(env.Leases.Period() / 64 << min(c.asked, 5))
-	if c.asked == 0 {
+	c.askAt = env.Now.Add(env.Pace.Stretch(env.Leases.Period() / 64 << min(c.asked, 5)))
+	if c.asked == 0 && !env.Pace.Slowed() {
 		c.askAt = env.Now + 1
 	}
 	c.asked++
 	if c.phase == polling && !p.mayPromise(env.Self) {
 		return
 	}
+	env.Pace.Asked()
 	if c.phase >= confirming && c.hasUncoveredPromise() {
 		c.round++
 	}
@@ -282,7 +284,7 @@ func (c *campaign) dropLatePromises() {
 func (c *campaign) standOrGiveWay() {
 	p, env := c.peer, c.peer.env
 	bestID := env.Self
-	for id := range p.succession() {
+	for _, id := range p.succession(new(meta.Order)) {
 		if c.ballots[bestID].mark.Less(c.ballots[id].mark) && !env.neighbour(id).Aside {
 			bestID = id
 		}
@@ -412,7 +414,7 @@ func (c *campaign) onState(m *Message) {
 func (c *campaign) win(chosen Mark) {
 	p := c.peer
 	if p.paidToken {
-		p.env.campaigns.Refund()
+		p.env.Pace.Refund()
 	}
 	p.paidToken = false
 	p.follow(c.epoch)

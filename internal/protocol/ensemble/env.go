@@ -151,6 +151,8 @@ type Host struct {
 	SyncTime func(quorum.NodeID) time.Duration
 
 	Budgets *Budgets
+	// Pace limits campaigns, and slows what they repeat.
+	Pace *succession.Pace
 	// Hub takes the news of ensembles that are watched.
 	Hub *watch.Hub
 }
@@ -194,8 +196,7 @@ type Commons struct {
 	// sealing a follower that has come back. Unpaced, those would hold up its clients.
 	Chores Throttle
 	// Reaches paces the requests to probe a stranded member.
-	Reaches   Throttle
-	campaigns succession.Pace
+	Reaches Throttle
 
 	// Probes paces the bytes of probes.
 	Probes Throttle
@@ -238,6 +239,7 @@ type scratch struct {
 	write WriteMessage
 	// recipients is those of write.
 	recipients quorum.List
+	standers   [len(meta.Order{})]succession.Member
 	// tracing is set while write is that of a request with a Trace.
 	tracing bool
 }

@@ -1,10 +1,10 @@
 package ensemble
 
 import (
-	"iter"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/succession"
 )
@@ -95,8 +95,9 @@ func (f *following) onPoll(from quorum.NodeID) {
 	answer := &Message{Kind: Willing, Boot: p.env.Boot, Proven: p.proven, Mark: p.Mark, Promised: p.Promised,
 		Summary: p.summary(), Consent: p.consent()}
 	holder, _ := f.candidate()
+	passedOver := p.env.neighbour(from).Aside && f.field().PassesOver(p.env.neighbour(from))
 	othersTurn := holder != 0 && holder != from
-	if p.retired() || p.env.Health.Stalled || othersTurn || f.field().PassesOver(p.env.neighbour(from)) || !f.mayPromise(from) {
+	if p.retired() || p.env.Health.Stalled || othersTurn || passedOver || !f.mayPromise(from) {
 		answer.Kind = Unwilling
 		if p.led() || p.lead != nil {
 			answer.Leader = p.leader
@@ -116,16 +117,16 @@ func (f *following) candidate() (quorum.NodeID, mono.Time) {
 	return id, until
 }
 
-// succession yields the members in their fixed order.
-func (p *Peer) succession() iter.Seq[quorum.NodeID] {
-	return p.env.Meta().Succession(p.id, p.members, p.preferred)
+// succession lists the members in their fixed order.
+func (p *Peer) succession(order *meta.Order) quorum.List {
+	return p.env.Meta().Succession(order, p.id, p.members, p.preferred)
 }
 
-// field returns what the succession knows of the members.
+// field returns what the succession knows of the members. It is good until the next call in this lane.
 func (f *following) field() succession.Field {
 	p := f.peer
-	field := succession.Field{Members: make([]succession.Member, 0, len(p.members)), Desperate: p.desperate(p.env)}
-	for id := range p.succession() {
+	field := succession.Field{Members: p.env.standers[:0], Desperate: p.desperate(p.env)}
+	for _, id := range p.succession(new(meta.Order)) {
 		field.Members = append(field.Members, succession.Member{ID: id, Neighbour: p.env.neighbour(id), Stays: p.stays(id)})
 	}
 	return field
@@ -185,7 +186,7 @@ func (p *Peer) Bound() bool {
 // court gives the candidate that this peer has promised time to finish.
 func (f *following) court() {
 	p := f.peer
-	f.giveTurn(p.Promised.Node, p.env.Leases.Period())
+	f.giveTurn(p.Promised.Node, min(p.env.Pace.Stretch(p.env.Leases.Period()), p.env.lastResort()))
 	if p.campaign != nil && p.campaign.phase == polling {
 		p.campaign = nil
 	}
@@ -308,12 +309,12 @@ func (f *following) tickFollow() mono.Time {
 	}
 	rank := f.turns.Order(f.field(), env.Now).Rank(env.Self)
 	start := max(f.orphanedAt, env.Leases.QuietUntil(), env.WokeUntil)
-	if turn := start + mono.Time(rank)*mono.Time(env.turn()); env.Now < turn {
+	if turn := start + mono.Time(rank)*mono.Time(env.Pace.Stretch(env.turn())); env.Now < turn {
 		return turn
 	}
-	granted := env.campaigns.Take(env.Now, rank == 0)
+	granted := env.Pace.Take(env.Now, rank == 0)
 	if !granted {
-		return env.Now.Add(env.tokenWait(rank == 0))
+		return env.Now.Add(env.Pace.Stretch(env.tokenWait(rank == 0)))
 	}
 	p.campaign = &campaign{peer: p}
 	f.paidToken = true

@@ -155,7 +155,7 @@ func (h *handover) bestHeir(eligible func(quorum.NodeID) bool) quorum.NodeID {
 	p := h.lead.peer
 	var best, incoming quorum.NodeID
 	leastDoubt := mono.Never
-	for id := range p.succession() {
+	for _, id := range p.succession(new(meta.Order)) {
 		if !eligible(id) {
 			continue
 		}

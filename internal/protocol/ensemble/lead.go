@@ -587,8 +587,11 @@ func (l *leadership) retransmit(f *follower) mono.Time {
 			return at
 		}
 	}
-	again := func() mono.Time { return f.askedAt.Add(env.retry() << min(max(f.asked-steadySeals, 0), 3)) }
+	again := func() mono.Time {
+		return f.askedAt.Add(max(env.retry()<<min(max(f.asked-steadySeals, 0), 3), env.Pace.Stretch(env.retry())))
+	}
 	if env.Now >= again() {
+		env.Pace.Asked()
 		l.seal(f)
 	}
 	return min(again(), l.checkStranded(f))

@@ -2,6 +2,7 @@ package ensemble
 
 import (
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -18,7 +19,7 @@ func (p *Peer) RightfulHeir() quorum.NodeID {
 		return 0
 	}
 	state, self := p.env.Meta(), p.env.Self
-	for id := range p.succession() {
+	for _, id := range p.succession(new(meta.Order)) {
 		if id == self {
 			break
 		}

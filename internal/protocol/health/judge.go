@@ -237,6 +237,9 @@ func (j *Judge) round() time.Duration { return j.period / 2 }
 // RoundIsOver reports whether EndRound must be called.
 func (j *Judge) RoundIsOver(now mono.Time) bool { return now.Sub(j.roundBegan) >= j.round() }
 
+// RoundOverran reports whether the round has lasted half as long again as it should.
+func (j *Judge) RoundOverran(now mono.Time) bool { return now.Sub(j.roundBegan) >= j.round()*3/2 }
+
 // EndRound judges the neighbours. syncing is how long the sync that is under way has taken so far,
 // and requests how many this node has served since it started.
 func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) {

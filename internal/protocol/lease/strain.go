@@ -41,8 +41,9 @@ func (t *Table) Sense(now mono.Time, flashes int, silence Silence) {
 	late := 2 * t.interval()
 	// A pause of the whole process leaves heartbeats unread too, and may be followed by one flash. That is no strain.
 	strained, punctual := flashes > 1, now >= t.beatAt && now < t.beatAt.Add(t.interval())
+	t.noteStops(now, flashes)
 	patience := latePeriods * t.period
-	if t.strained {
+	if t.strained || t.starved {
 		patience = StrainedPeriods * t.period
 	}
 	unread := 0
@@ -58,6 +59,9 @@ func (t *Table) Sense(now mono.Time, flashes int, silence Silence) {
 		}
 		// The kernel's times are coarse, so the last heartbeat itself may seem a little later than it was.
 		sign := now.Add(-min(heartbeat, flash))
+		if t.starved {
+			sign = max(sign, min(now, l.heardAt.Add(latePeriods*t.period)))
+		}
 		if sign.Sub(l.heardAt) < t.interval()/2 {
 			continue
 		}
@@ -74,15 +78,31 @@ func (t *Table) Sense(now mono.Time, flashes int, silence Silence) {
 	}
 }
 
+// noteStops finds out whether this node's whole process has lately been stopped for a term more than once, as under a quota of
+// CPU. Its neighbours probably are too, and then send no flashes either. So for a few periods their silence is itself taken for a sign.
+func (t *Table) noteStops(now mono.Time, flashes int) {
+	if t.sensedAt != 0 && flashes <= 1 && now.Sub(t.sensedAt) >= usualTermBeats*t.interval() {
+		if t.stoppedAt != 0 && t.sensedAt.Sub(t.stoppedAt) < latePeriods*t.period || now < t.starvedUntil {
+			t.starvedUntil = now.Add(StrainedPeriods * t.period)
+		}
+		t.stoppedAt = now
+	}
+	t.sensedAt = now
+	if t.starved != (now < t.starvedUntil) {
+		t.starved, t.changed = !t.starved, true
+	}
+}
+
 // Strained reports whether this node's own work has lately made its heartbeats late.
 func (s *Snapshot) Strained() bool { return s.strained }
 
-// Strained is Snapshot.Strained.
-func (v *View) Strained() bool { return v.seen.strained }
+// Strained is Snapshot.Strained, and also true of a node that is stopped again and again. Such a node is patient with others,
+// but not with a Core or a disk of its own that is stuck.
+func (v *View) Strained() bool { return v.seen.strained || v.seen.starved }
 
 // Patience returns a number of periods, or StrainedPeriods if this node is strained.
 func (v *View) Patience(periods time.Duration) time.Duration {
-	if v.Strained() {
+	if v.seen.strained {
 		periods = StrainedPeriods
 	}
 	return periods * v.period

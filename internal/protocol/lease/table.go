@@ -89,6 +89,11 @@ type Table struct {
 	// strained is set if the last Sense came before strainedUntil.
 	strained      bool
 	strainedUntil mono.Time
+	// sensedAt is the time of the last Sense, and stoppedAt the last time that it came a whole term after the one before.
+	sensedAt, stoppedAt mono.Time
+	// starvedUntil is how long this node counts as one that is stopped again and again.
+	starvedUntil mono.Time
+	starved      bool
 }
 
 // New returns the table of a node that has just started.
@@ -169,7 +174,7 @@ func (t *Table) Tick(now mono.Time, health Health, send func(quorum.NodeID, Beat
 			return true
 		}
 		if (all || l.owed) && (l.wanted || l.last.Wants) {
-			send(l.id, Beat{Boot: t.boot, Sent: now, Health: health, Strained: t.strained,
+			send(l.id, Beat{Boot: t.boot, Sent: now, Health: health, Strained: t.strained || t.starved,
 				Wants: l.wanted, Hears: t.hears(l, now), Echo: l.echo})
 		}
 		l.owed = false
@@ -188,7 +193,7 @@ func (t *Table) Due() mono.Time { return t.due }
 // Snapshot returns what the table believes. It is the same one until that changes.
 func (t *Table) Snapshot() *Snapshot {
 	if t.changed {
-		s := &Snapshot{serial: t.snapshot.serial + 1, strained: t.strained,
+		s := &Snapshot{serial: t.snapshot.serial + 1, strained: t.strained, starved: t.starved,
 			links: make([]believed, len(t.links)), byID: make(map[quorum.NodeID]*believed, len(t.links))}
 		for i, l := range t.links {
 			s.links[i], s.byID[l.id] = l.believed, &s.links[i]

@@ -20,10 +20,10 @@ import (
 
 // Snapshot is what a table believed at one moment. It never changes.
 type Snapshot struct {
-	serial   uint64
-	strained bool
-	links    []believed
-	byID     map[quorum.NodeID]*believed
+	serial            uint64
+	strained, starved bool
+	links             []believed
+	byID              map[quorum.NodeID]*believed
 }
 
 // believed is the part of a link that peers may see.

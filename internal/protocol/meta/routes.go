@@ -33,17 +33,20 @@ func Succession(id quorum.EnsembleID, members quorum.List, preferred quorum.Node
 	}
 }
 
-// Succession is the function of that name, with the members in the leaders' zone before all others.
-func (s *State) Succession(id quorum.EnsembleID, members quorum.List, preferred quorum.NodeID) iter.Seq[quorum.NodeID] {
-	return func(yield func(quorum.NodeID) bool) {
-		for _, inZone := range [...]bool{true, false} {
-			for m := range Succession(id, members, preferred) {
-				if s.InLeadersZone(m) == inZone && !yield(m) {
-					return
-				}
-			}
+// Order has room for the members of any view. It can lie on the stack, since thousands of elections may need one at once.
+type Order [2 * quorum.MaxPeers]quorum.NodeID
+
+// Succession is the function of that name, with the members in the leaders' zone before all others. It fills an Order.
+func (s *State) Succession(order *Order, id quorum.EnsembleID, members quorum.List, preferred quorum.NodeID) quorum.List {
+	list, inZone := order[:0], 0
+	for m := range Succession(id, members, preferred) {
+		if list = append(list, m); s.InLeadersZone(m) {
+			copy(list[inZone+1:], list[inZone:])
+			list[inZone] = m
+			inZone++
 		}
 	}
+	return list
 }
 
 // Routes is where one node would send clients, at one moment. It is immutable.

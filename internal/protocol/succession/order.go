@@ -37,7 +37,8 @@ type Order quorum.List
 // Order returns who stands. Members that would make poor leaders stand late, and those that rest
 // later still, but they do stand.
 func (t *Turns) Order(f Field, now mono.Time) Order {
-	var good, poor Order
+	var room [2 * quorum.MaxPeers]quorum.NodeID
+	good, poor := make(Order, 0, len(f.Members)), room[:0]
 	for _, m := range f.Members {
 		if m.Fit && m.Stays {
 			good = append(good, m.ID)

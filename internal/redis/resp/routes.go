@@ -90,7 +90,7 @@ func (s *Server) peers(out *wire.Output, args command.Args) *wire.Error {
 		return errNoRoutes
 	}
 	var addresses []string
-	for id := range state.Succession(e.ID, e.View.Members(), e.Preferred) {
+	for _, id := range state.Succession(new(meta.Order), e.ID, e.View.Members(), e.Preferred) {
 		if n := state.Node(id); n != nil {
 			addresses = append(addresses, n.ClientAddr)
 		}

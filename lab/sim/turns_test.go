@@ -384,3 +384,35 @@ func TestATakeFindsTheUnitsOfClaimsThatWereDueWhenItBegan(t *testing.T) {
 		s.require(known && result.Applied(), "the take gets %+v", result)
 	})
 }
+
+// The takers wait for a take that is not decided, and the read for that too. No later taker may get in before the read.
+func TestTakersGiveWayToAReadOfTheirPoolsSums(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		s.exchange("POOL.SET {b}pool 1")
+		holder := s.newCoordinator("CAS.DO d TAKE {b}pool {b}first 1")
+		decide := s.takeUpTo(basket.DecideCommand, holder, holder.Start())
+		taker := s.newCoordinator("CAS.DO a TAKE {b}pool {b}second 1")
+		steps := taker.Start()
+		for !steps[0].Waits {
+			steps = append(steps[1:], taker.Handle(steps[0], s.answer(steps[0]), 0)...)
+		}
+		s.answer(steps[0])
+		s.require(s.hear(s.utter(kv.Pass{Place: 1}, wordsOf("POOL.GET {b}pool"))).outcome == kv.Undecided, "the story needs a read that waits")
+		s.takeUpTo("", holder, holder.Handle(decide[0], basket.Reply{Fate: basket.NotApplied}, 0))
+		s.require(!taker.Handle(steps[0], s.answer(steps[0]), 0)[0].Writes, "the taker goes before the read")
+	})
+}
+
+func TestTwoReadsThatComeAgainKeepAPlaceEach(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		_, holder := s.coordinate("MSET b x d x", upToTheDecision)
+		read := func(place uint32) kv.Outcome { return s.hear(s.utter(kv.Pass{Place: place}, wordsOf("GET b"))).outcome }
+		s.require(read(1) == kv.Undecided && read(2) == kv.Undecided, "the story needs two reads that wait")
+		holder(stepsInAll)
+		s.require(read(2) == kv.Done, "the second read fails")
+		s.coordinate("MSET b y d y", stepsToPrepare)
+		s.require(read(1) == kv.Done, "the second read has used up the turn of the first")
+	})
+}

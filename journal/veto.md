@@ -35,7 +35,7 @@ The cost is about 25 bytes in a heartbeat, and up to three more syncs a second o
 
 ## What an independent test found
 
-- **A crash loop outran the veto.** A disk remembers 32 runs, and a position from before those had been given the benefit of the doubt. After 31 starts alone, an old disk lost a sale. Such a position now counts as a veto. The price is a false one from a neighbour that has missed 32 restarts, which lasts until the node's peers are proven.
+- **A crash loop outran the veto.** A disk remembered 32 runs, and a position from before those had the benefit of the doubt. After 31 starts alone, an old disk lost a sale. Counting such a position as a veto then condemned a good disk after 40 starts. Any fixed number of runs is wrong one way or the other. A disk now keeps, for each neighbour, the two runs of which that neighbour can have a position.
 - **A further voter could undo an election.** The first rule wanted each voter to have heard from every other. With five peers up and three links cut, nobody was elected, though three were fully linked. A quorum's say protects as much as if the rest were dark.
 - **A neighbour that hears a node, but is not heard by it, keeps its old evidence and saves no new.** That would need a list of positions for each neighbour, and was not built. The assumption now speaks of working links.
 

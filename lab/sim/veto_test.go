@@ -108,6 +108,25 @@ func TestAnOldDiskIsVetoed(t *testing.T) {
 	}
 }
 
+// C starts again and again, while E is dark and D may be.
+func TestAGoodDiskIsTrustedHoweverOftenItHasStarted(t *testing.T) {
+	t.Parallel()
+	for _, dark := range []int{3, 4} {
+		onStageWith(t, withMajority(), 5, func(s *story, cast []*node) {
+			c := cast[2]
+			s.pass(s.leases(4))
+			s.powerCut(cast, append(slices.Clone(cast[dark:]), cast[0], cast[1], c)...)
+			for range 40 {
+				c.boot()
+				s.pass(s.leases(3))
+				c.crash()
+			}
+			bootAll(cast[2:]...)
+			s.require(s.within(s.leases(majorityLeases+6), s.served), "a majority does not resume")
+		})
+	}
+}
+
 func TestADiskThatHasCaughtUpIsTrustedAgain(t *testing.T) {
 	t.Parallel()
 	onStageWith(t, withMajority(), 5, func(s *story, cast []*node) {

@@ -51,16 +51,24 @@ func (n Note) Append(b []byte) []byte { return n.Heeded.append(n.Seen.append(n.O
 // ReadNote decodes what Note.Append wrote.
 func ReadNote(r *codec.Reader) Note { return Note{readPosition(r), readPosition(r), readPosition(r)} }
 
-// keptRuns is how many runs a disk remembers. What a neighbour has seen before those counts as a veto, since nothing shows otherwise.
-const keptRuns = 32
+// keptRuns is how many of its last runs a disk remembers, besides those that a neighbour may have. A position of a run
+// that it has forgotten counts as a veto.
+const keptRuns = 8
 
 // Record is what a node keeps on its disk.
 type Record struct {
 	// runs has the last position of each run, oldest first.
 	runs []Position
 	// old is set from a veto until the node has caught up.
-	old  bool
-	seen map[quorum.NodeID]Position
+	old        bool
+	neighbours map[quorum.NodeID]neighbour
+}
+
+type neighbour struct {
+	// seen is how far its disk has got.
+	seen Position
+	// What it has seen of this disk is of one of two runs: the one that it last named, or the one in which it did so.
+	named, heardIn quorum.Boot
 }
 
 // Has reports whether the disk is known to have got as far as a position.
@@ -69,7 +77,7 @@ func (r Record) Has(p Position) bool {
 }
 
 // Seen returns how far a neighbour's disk is known to have got.
-func (r Record) Seen(id quorum.NodeID) Position { return r.seen[id] }
+func (r Record) Seen(id quorum.NodeID) Position { return r.neighbours[id].seen }
 
 func (r Record) own() Position {
 	if len(r.runs) == 0 {
@@ -84,22 +92,23 @@ func (r Record) Append(b []byte) []byte {
 	for _, end := range r.runs {
 		b = end.append(b)
 	}
-	b = codec.AppendUint(b, len(r.seen))
-	for _, id := range slices.Sorted(maps.Keys(r.seen)) {
-		b = r.seen[id].append(codec.AppendFixed(b, id))
+	b = codec.AppendUint(b, len(r.neighbours))
+	for _, id := range slices.Sorted(maps.Keys(r.neighbours)) {
+		n := r.neighbours[id]
+		b = codec.AppendFixed(codec.AppendFixed(n.seen.append(codec.AppendFixed(b, id)), n.named), n.heardIn)
 	}
 	return b
 }
 
 // ReadRecord decodes what Record.Append wrote.
 func ReadRecord(r *codec.Reader) Record {
-	rec := Record{old: r.Bool(), seen: map[quorum.NodeID]Position{}}
-	for range r.UintUpTo(keptRuns) {
+	rec := Record{old: r.Bool(), neighbours: map[quorum.NodeID]neighbour{}}
+	for range r.UintUpTo(keptRuns + 2*meta.MaxNodes) {
 		rec.runs = append(rec.runs, readPosition(r))
 	}
 	for range r.UintUpTo(meta.MaxNodes) {
 		id := quorum.NodeID(r.Fixed())
-		rec.seen[id] = readPosition(r)
+		rec.neighbours[id] = neighbour{readPosition(r), quorum.Boot(r.Fixed()), quorum.Boot(r.Fixed())}
 	}
 	return rec
 }
@@ -111,39 +120,42 @@ type Notes struct {
 }
 
 // For returns the note for a neighbour.
-func (n Notes) For(id quorum.NodeID) Note { return Note{n.own(), n.seen[id], n.heeded[id]} }
+func (n Notes) For(id quorum.NodeID) Note { return Note{n.own(), n.Seen(id), n.heeded[id]} }
 
 // Book is one run's account of its own disk and its neighbours'.
 type Book struct {
 	// notes is ahead of the disk while unsaved is set.
 	notes   Notes
 	unsaved bool
-	// heard has the neighbours that have had their say in this run.
-	heard map[quorum.NodeID]bool
 }
 
 // Open begins a run on a disk that holds the given record.
 func Open(disk Record, boot quorum.Boot) *Book {
-	b := &Book{unsaved: true, heard: map[quorum.NodeID]bool{}}
-	earlier := disk.runs[max(0, len(disk.runs)-keptRuns+1):]
-	b.notes = Notes{
-		Record: Record{slices.Concat(earlier, []Position{{Boot: boot}}), disk.old, map[quorum.NodeID]Position{}},
-		heeded: map[quorum.NodeID]Position{},
+	own := Record{old: disk.old, neighbours: map[quorum.NodeID]neighbour{}}
+	needed := map[quorum.Boot]bool{}
+	for id, n := range disk.neighbours {
+		own.neighbours[id], needed[n.named], needed[n.heardIn] = n, true, true
 	}
-	maps.Copy(b.notes.seen, disk.seen)
-	return b
+	for i, end := range disk.runs {
+		if needed[end.Boot] || len(disk.runs)-i < keptRuns {
+			own.runs = append(own.runs, end)
+		}
+	}
+	own.runs = append(own.runs, Position{Boot: boot})
+	return &Book{notes: Notes{own, map[quorum.NodeID]Position{}}, unsaved: true}
 }
 
 // Old reports whether the disk is known to lack something that it has had.
 func (b *Book) Old() bool { return b.notes.old }
 
 // Heard reports whether a neighbour has had its say on this run's disk.
-func (b *Book) Heard(id quorum.NodeID) bool { return b.heard[id] }
+func (b *Book) Heard(id quorum.NodeID) bool {
+	return b.notes.neighbours[id].heardIn == b.notes.own().Boot
+}
 
 // Hear takes in a neighbour's note, and reports whether it is the first to show that this disk is old.
 func (b *Book) Hear(from quorum.NodeID, n Note) (veto bool) {
 	own := &b.notes
-	b.heard[from] = true
 	if n.Seen.Boot == own.own().Boot || n.Seen.Boot == 0 {
 		delete(own.heeded, from)
 	} else if own.heeded[from] != n.Seen {
@@ -154,10 +166,14 @@ func (b *Book) Hear(from quorum.NodeID, n Note) (veto bool) {
 		}
 	}
 	// What was seen of another run is evidence, and is kept until the neighbour's disk has the verdict on it.
-	seen := own.seen[from]
+	before := own.neighbours[from]
+	seen := before.seen
 	further := n.Own.Boot == seen.Boot && n.Own.Step > seen.Step
 	if further || n.Own.Boot != seen.Boot && n.Own.Boot != 0 && (seen.Boot == 0 || n.Heeded == seen) {
-		own.seen[from], b.unsaved = n.Own, true
+		seen = n.Own
+	}
+	if now := (neighbour{seen, n.Seen.Boot, own.own().Boot}); now != before {
+		own.neighbours[from], b.unsaved = now, true
 	}
 	return veto
 }
@@ -180,7 +196,7 @@ func (b *Book) Unsaved() bool { return b.unsaved }
 // Take returns the record to save, with the notes to send once it is on the disk. It forgets the nodes that are gone.
 func (b *Book) Take(gone func(quorum.NodeID) bool) Notes {
 	own := &b.notes
-	maps.DeleteFunc(own.seen, func(id quorum.NodeID, _ Position) bool { return gone(id) })
+	maps.DeleteFunc(own.neighbours, func(id quorum.NodeID, _ neighbour) bool { return gone(id) })
 	b.unsaved = false
-	return Notes{Record{slices.Clone(own.runs), own.old, maps.Clone(own.seen)}, maps.Clone(own.heeded)}
+	return Notes{Record{slices.Clone(own.runs), own.old, maps.Clone(own.neighbours)}, maps.Clone(own.heeded)}
 }

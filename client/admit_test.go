@@ -7,38 +7,10 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
-
-func TestCallsAreLimitedOnlyWhileAnswersAreSlow(t *testing.T) {
-	const ms = instant(time.Millisecond)
-	var l queueLimit
-	answerFor := func(from, waited instant) {
-		for now := from; now < from+500*ms; now += ms / 10 { // 10,000 a second
-			l.answered(now, waited, 100*ms, true)
-		}
-	}
-	if answerFor(0, ms); l.refuses(l.latest, 100_000, 100*ms) {
-		t.Error("a burst was refused although the node answers at once")
-	}
-	if answerFor(500*ms, 80*ms); l.refuses(l.latest, 900, 100*ms) || !l.refuses(l.latest, 1100, 100*ms) {
-		t.Errorf("the limit should be the 1,000 answers of 100 ms: %+v", l)
-	}
-	if answerFor(1000*ms, ms); l.refuses(l.latest, 100_000, 100*ms) {
-		t.Error("the limit outlasts the overload")
-	}
-}
-
-func TestTheBacklogOfAPauseIsNotOverload(t *testing.T) {
-	const ms = instant(time.Millisecond)
-	var l queueLimit
-	for _, now := range []instant{1000 * ms, 1001 * ms, 1200 * ms, 1201 * ms} {
-		if l.answered(now, 150*ms, 100*ms, true); l.refuses(l.latest, 1000, 100*ms) {
-			t.Fatalf("writes are refused after a late answer at %v", now)
-		}
-	}
-}
 
 func TestAStallIsNotTakenForTheNodesRate(t *testing.T) {
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
@@ -55,39 +27,6 @@ func TestAStallIsNotTakenForTheNodesRate(t *testing.T) {
 			t.Errorf("%+v", *reads)
 		}
 	})
-}
-
-func TestOneGapIsNotSlownessAmongCallsOfUnequalPatience(t *testing.T) {
-	var l queueLimit
-	l.answered(time.Second, time.Second, 400*ms, true)
-	if l.answered(time.Second, never, 100*ms, true); l.refuses(l.latest, 1000, 400*ms) {
-		t.Errorf("one late packet set a limit: %+v", l)
-	}
-}
-
-func TestTheRefusalsOfAHandoverAreNotTakenForTheNodesRate(t *testing.T) {
-	var l queueLimit
-	for now := time.Second; now < time.Second+80*ms; now += ms {
-		l.answered(now, 150*ms, 400*ms, false)
-	}
-	if l.answered(l.latest+ms, 150*ms, 400*ms, true); l.behind {
-		t.Errorf("one answer passes for the most that the node can do: %+v", l)
-	}
-}
-
-func TestNeitherRefusalsNorAGapLiftTheLimit(t *testing.T) {
-	const ms = instant(time.Millisecond)
-	var l queueLimit
-	for i := range instant(50_000) { // for 500 ms, one in ten is served
-		l.answered(ms+i*ms/100, 300*ms, 100*ms, i%10 == 0)
-	}
-	if !l.refuses(l.latest, 1100, 100*ms) {
-		t.Errorf("the limit should be the 1,000 served in 100 ms: %+v", l)
-	}
-	l.answered(600*ms, 300*ms, 100*ms, true)
-	if l.answered(601*ms, ms, 100*ms, false); !l.refuses(l.latest, 1100, 100*ms) {
-		t.Errorf("the limit was lifted while the node was still behind: %+v", l)
-	}
 }
 
 // tally counts what became of the calls of one kind.
@@ -238,23 +177,6 @@ func TestARoundTripIsNotTakenForAQueue(t *testing.T) {
 	})
 }
 
-func TestASlowLoginDoesNotLiftTheLimit(t *testing.T) {
-	const ms = instant(time.Millisecond)
-	l := queueLimit{roundTrip: 2000 * ms}
-	answerFor := func(from instant) {
-		for now := from; now < from+500*ms; now += ms / 10 { // 10,000 a second
-			l.answered(now, 1000*ms, 100*ms, true)
-		}
-	}
-	if answerFor(ms); !l.refuses(l.latest, 3100, 100*ms) {
-		t.Errorf("the limit should be the 3,000 answers of 300 ms: %+v", l)
-	}
-	l.answered(501*ms, ms, 100*ms, true)
-	if answerFor(501 * ms); !l.refuses(l.latest, 1100, 100*ms) {
-		t.Errorf("after one prompt answer, it should be the 1,000 of 100 ms: %+v", l)
-	}
-}
-
 func TestTheOnsetOfAFloodLeavesNoWriteUnknown(t *testing.T) {
 	const perMs, span = 4, 1000
 	inCluster(t, func(t *testing.T, f *fakeCluster) {
@@ -297,5 +219,49 @@ func TestAFloodThatSlowedItsOwnLoginGetsAShortQueue(t *testing.T) {
 			}
 		})
 		offer(c, 8*perMs, 0, 1500*ms)
+	})
+}
+
+// lengthening is a wire that becomes long.
+type lengthening struct {
+	delayed
+	long *atomic.Bool
+}
+
+func (l *lengthening) Write(b []byte) (int, error) {
+	if l.long.Load() {
+		l.by = 150 * ms
+	}
+	return l.delayed.Write(b)
+}
+
+func TestARoundTripThatGrowsIsNotTakenForOverload(t *testing.T) {
+	const perMs, span = 4, 2000
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		var long atomic.Bool
+		o := f.options(Options{Quiet: 200 * ms})
+		o.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			socket, err := f.connect(ctx, network, addr)
+			return &lengthening{delayed{Conn: socket}, &long}, err
+		}
+		c, err := Dial(t.Context(), o)
+		expect(t, err)
+		defer c.Close()
+		offer(c, perMs, 0, 10*ms)
+		long.Store(true)
+		if reads, _ := offer(c, perMs, 0, span*ms); reads.answered != perMs*span {
+			t.Errorf("from an idle node: %+v", *reads)
+		}
+	})
+}
+
+// The first window is sent before any answer has shown the node's rate.
+func TestTheOnsetOfAFloodAtASlowNodeLeavesNoWriteUnknown(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		f.nodes[0].on("CAS.SET", func() string { time.Sleep(2 * ms); return ":1" })
+		if _, writes := offer(c, 0, 4, time.Second); writes.unknown > 0 {
+			t.Errorf("at eight times the capacity: %+v", *writes)
+		}
 	})
 }

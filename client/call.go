@@ -47,12 +47,14 @@ type Call struct {
 	Done func(*Call)
 
 	// The order of the fields keeps what one goroutine needs in few cache lines: see prefetch.go.
-	values    []byte // backs the values of Items
-	request   []byte // the arguments, encoded, without the array's header
-	argc      int
-	kind      kind
-	write     bool
-	cancelled atomic.Bool
+	values  []byte // backs the values of Items
+	request []byte // the arguments, encoded, without the array's header
+	argc    int
+	kind    kind
+	write   bool
+	// keepsPlace is set if it confirms or releases, and so is not refused while new holds can be.
+	keepsPlace bool
+	cancelled  atomic.Bool
 	attempt
 
 	slot    int
@@ -72,6 +74,7 @@ type attempt struct {
 	startBy  instant // that write cannot start after this; never beyond deadline
 	hops     uint8   // redirections since the last pause
 	pauses   uint8
+	sends    uint8 // how often it has joined a connection, up to a few
 	late     uint8 // refusals so slow that it may have missed startBy
 	// place is its name in the queue for marked keys, once it has met one.
 	place uint32
@@ -117,6 +120,7 @@ func (c *Call) Get(keys ...string) {
 // CompareAndSet makes c a write like [Client.CompareAndSet].
 func (c *Call) CompareAndSet(ttl time.Duration, items ...Item) {
 	c.describe(kindSet, true, "CAS.SET")
+	c.keepsPlace = ttl == 0 && len(items) > 0 && items[0].Version != 0
 	for _, item := range items {
 		c.addKey(item.Key)
 		c.addNumber(int64(item.Version))
@@ -211,7 +215,7 @@ func (c *Call) describe(k kind, write bool, name string) {
 		c.relay, c.named = Relay{}, nil
 	}
 	c.kind, c.write, c.slot, c.argc, c.invalid, c.pinned = k, write, -1, 0, nil, nil
-	c.request, c.Items = c.request[:0], c.Items[:0]
+	c.request, c.Items, c.keepsPlace = c.request[:0], c.Items[:0], k == kindDelete || k == kindRelay
 	prefetch.Next(c.request, usualBytes)
 	addArg(c, name)
 }

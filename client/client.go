@@ -128,6 +128,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 		return nil, errors.New("tutti: refusing to send a password in clear: set Options.TLS")
 	}
 	c := &Client{options: o.withDefaults(), born: time.Now(), nodes: map[string]*node{}}
+	c.conductors.queue.window = newWindow(&c.options)
 	var err error
 	if o.SameCluster != nil {
 		c.home = o.SameCluster.home

@@ -67,7 +67,7 @@ func TestCloseShowsInTheErrorOfANamedWriteThatIsInDoubt(t *testing.T) {
 }
 
 func TestARequestAcrossSlotsEndsOnTimeBehindOthersThatHaveLonger(t *testing.T) {
-	for _, ahead := range []int{0, 20 * firstSpans} {
+	for _, ahead := range []int{0, 20 * firstWindow} {
 		inCluster(t, func(t *testing.T, f *fakeCluster) {
 			c := f.dial(Options{})
 			f.nodes[0].inTurn("tutti.open", "-TRYAGAIN x")

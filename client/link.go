@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/brightgate/tutti/internal/network/direct"
 	"github.com/brightgate/tutti/internal/protocol/mux"
@@ -22,8 +21,6 @@ type link struct {
 	replies *replyReader
 	// clock is the node's, as it was read at the login. The caller must note when it arrived.
 	clock nodeClock
-	// roundTrip is how long the node took to answer the login.
-	roundTrip time.Duration
 	// crowd is how many handshakes were waiting there.
 	crowd int64
 }
@@ -102,9 +99,7 @@ func (l *link) greet(o *Options, h *home, n, via *node, then [][]string) error {
 	if o.Replay {
 		questions = append(questions, []string{"TUTTI.REPLAY"})
 	}
-	asked := time.Now()
 	replies, err := l.enter(o, h, n, append(questions, then...)...)
-	l.roundTrip = time.Since(asked)
 	if err != nil {
 		return err
 	}

@@ -38,12 +38,12 @@ func (c *Call) recognize(command string) {
 		c.named = &named{doubt: admission.RetryState{Keep: name.Keep}}
 	} else if isCancel {
 		name, _ := basket.ParseCancel(args)
-		c.named = &named{doubt: admission.RetryState{Keep: name.Keep}}
+		c.named, c.keepsPlace = &named{doubt: admission.RetryState{Keep: name.Keep}}, true
 	} else if request, several, err := basket.ParseAny(args); err == nil && request.Spans() {
 		// Steps go on after the call is done, so it gives its arguments away.
 		c.kind, c.request, c.named = kindSpan, nil, &named{request: request, several: several}
 	} else if err == nil {
-		c.named = &named{doubt: admission.RetryState{Keep: request.Keep}}
+		c.named, c.keepsPlace = &named{doubt: admission.RetryState{Keep: request.Keep}}, request.Closes()
 	}
 }
 

@@ -54,14 +54,14 @@ func TestRequestsAcrossSlotsWaitTheirTurnButNotBehindThoseThatAreStuck(t *testin
 		c := f.dial(Options{})
 		f.nodes[0].inTurn("tutti.open", "-TRYAGAIN x")
 		var callers sync.WaitGroup
-		for range 3 * firstSpans {
+		for range 3 * firstWindow {
 			callers.Go(func() {
 				_, err := c.Do(t.Context(), "MSET", "a", "1", "b", "2")
 				expect(t, err, ErrNotApplied)
 			})
 		}
-		for _, want := range []int{firstSpans, 2 * firstSpans} {
-			time.Sleep(longestStay * 3 / 4)
+		for _, want := range []int{firstWindow, 2 * firstWindow} {
+			time.Sleep(c.options.Quiet * 3 / 2)
 			c.conductors.mu.Lock()
 			if started := len(c.conductors.all); started != want {
 				t.Errorf("%d have started, and not %d", started, want)
@@ -70,17 +70,4 @@ func TestRequestsAcrossSlotsWaitTheirTurnButNotBehindThoseThatAreStuck(t *testin
 		}
 		callers.Wait()
 	})
-}
-
-func TestTheLimitOnRequestsAcrossSlotsFallsOnlyIfAllAreSlow(t *testing.T) {
-	for quickest, want := range map[time.Duration]int{5 * ms: firstSpans, 100 * ms: leastSpans} {
-		q := spanQueue{limit: firstSpans, floor: 3 * ms, quickest: never}
-		for now := ms; now < 2*time.Second; now += ms {
-			q.noteTime(now, quickest)
-			q.noteTime(now, time.Second)
-		}
-		if q.limit != want {
-			t.Errorf("if the quickest take %v, the limit is %d", quickest, q.limit)
-		}
-	}
 }

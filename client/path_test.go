@@ -142,14 +142,10 @@ func TestWritesWaitForTheNextLeaderWhenAnOverloadedNodeStalls(t *testing.T) {
 			old.freeze()
 			old.on("CAS.SET", func() string { time.Sleep(100 * ms); return "-OOM" })
 			var earlier, later sync.WaitGroup
-			for i := range 2 * leastQueueLimit {
+			for i := range 4 * firstWindow {
 				earlier.Go(func() { hold(t.Context(), c, fmt.Sprint("earlier", i)) })
 			}
 			time.Sleep(60 * ms)
-			cn := c.conn(c.node(old.addr), laneWrite)
-			cn.mu.Lock()
-			cn.limit.slow = true
-			cn.mu.Unlock()
 
 			var err error
 			later.Go(func() { err = hold(t.Context(), c, "later") })

@@ -6,55 +6,38 @@ import (
 	"time"
 )
 
-// spanQueue limits how many requests across slots are under way, and has the others wait before they mark anything.
-// Waiting at the nodes instead would keep keys marked, so that requests met each other, and at last the cluster would
-// take their coordinators for dead. An overload would then get less done the larger it was.
+// spanQueue has requests across slots wait for room in their window, before they mark anything. Waiting at the nodes instead
+// would keep keys marked, so that requests met each other, and at last the cluster would take their coordinators for dead.
+// An overload would then get less done the larger it was.
 //
-// The limit follows the time that requests take. It falls if even the quickest of a period is slow, which trouble in
-// a few ensembles does not bring about.
+// No request passes another, since it may have to wait for an earlier one of its caller.
 type spanQueue struct {
-	mu sync.Mutex
-	// running is in the order of their starts, and may have some that have left. Inside counts the others.
-	running, waiting []*conductor
-	inside, limit    int
-	// quickest is the least that a request has taken since periodBegan, and floor is about the least ever.
-	quickest, floor time.Duration
-	periodBegan     instant
-	alarm           *time.Timer // nil unless it is set
+	mu      sync.Mutex
+	window  window
+	waiting []*conductor
+	alarm   *time.Timer // nil unless it is set
 }
 
-const (
-	leastSpans, firstSpans = 16, 128
-	mostWaitingSpans       = 32 << 10
-	// A request is slow if it takes slowMargin more than twice the floor.
-	slowMargin = 15 * time.Millisecond
-	// A request stops counting after longestStay, so that those for an ensemble that is down hold up no others.
-	longestStay = 250 * time.Millisecond
-)
+const mostWaitingSpans = 32 << 10
 
 // enter reports whether a request may start now. If not, leave or an alarm starts it later.
 func (q *spanQueue) enter(d *conductor, now instant) (starts bool, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.limit == 0 {
-		q.limit, q.quickest, q.floor = firstSpans, never, never/4
-	}
-	switch {
-	case q.inside < q.limit && len(q.waiting) == 0:
-		q.admit(d, now)
-		return true, nil
-	case len(q.waiting) >= min(d.client.options.MaxPending, mostWaitingSpans),
-		len(q.waiting) > 0 && now-q.waiting[0].began > (d.deadline-now)/4:
+	if len(q.waiting) >= min(d.client.options.MaxPending, mostWaitingSpans) || q.window.refuses(now, len(q.waiting), d.deadline-now, d.call.keepsPlace) {
 		return false, errBusy
 	}
-	q.waiting = append(q.waiting, d)
+	if len(q.waiting) == 0 && q.admit(d, now) {
+		return true, nil
+	}
+	q.waiting, q.window.heldAt = append(q.waiting, d), now
 	q.setAlarm(d.client)
 	return false, nil
 }
 
-func (q *spanQueue) admit(d *conductor, now instant) {
-	d.inside, d.entered = true, now
-	q.running, q.inside = append(q.running, d), q.inside+1
+func (q *spanQueue) admit(d *conductor, now instant) (admitted bool) {
+	d.pass, admitted = q.window.enter(now, d.began, d.deadline)
+	return admitted
 }
 
 func (q *spanQueue) setAlarm(c *Client) {
@@ -74,10 +57,10 @@ func (q *spanQueue) setAlarm(c *Client) {
 	})
 }
 
-// takeEnded takes out the waiting calls that are cancelled, or whose time is up.
+// takeEnded takes out the waiting calls that are cancelled, or too late.
 func (q *spanQueue) takeEnded(now instant) (ended []*Call) {
 	q.waiting = slices.DeleteFunc(q.waiting, func(d *conductor) bool {
-		over := d.deadline <= now || d.call.isCancelled()
+		over := d.call.isCancelled() || q.window.isTooLate(now, d.began, d.deadline, d.call.keepsPlace)
 		if over {
 			ended = append(ended, d.call)
 		}
@@ -86,47 +69,19 @@ func (q *spanQueue) takeEnded(now instant) (ended []*Call) {
 	return ended
 }
 
-// leave gives up a request's place, if it has one. If it is timed, it has gone all the way without a pause.
-func (q *spanQueue) leave(b *batch, d *conductor, timed bool) {
+// leave gives up a request's pass, if it still has one.
+func (q *spanQueue) leave(b *batch, d *conductor, timeCounts bool) {
 	q.mu.Lock()
-	if timed {
-		q.noteTime(b.now, b.now-d.entered)
-	}
-	q.remove(d)
+	q.window.leave(b.now, d.pass, timeCounts)
+	d.pass = pass{}
 	q.startNext(b)
 }
 
-func (q *spanQueue) remove(d *conductor) {
-	if d.inside {
-		d.inside, q.inside = false, q.inside-1
-	}
-}
-
-func (q *spanQueue) noteTime(now instant, took time.Duration) {
-	q.quickest, q.floor = min(q.quickest, took), min(q.floor, took)
-	if now-q.periodBegan < max(2*q.quickest, slowMargin) {
-		return
-	}
-	switch slow := q.quickest > 2*q.floor+slowMargin; {
-	case slow && q.limit == leastSpans:
-		q.floor += q.floor / 16 // The cluster may have become slower for good.
-	case slow:
-		q.limit = max(q.limit*3/4, leastSpans)
-	case len(q.waiting) > 0:
-		q.limit += q.limit / 8
-	}
-	q.quickest, q.periodBegan = never, now
-}
-
-// startNext starts those that have a place, or all if the client is closed. It unlocks mu.
+// startNext starts those that there is room for, or all if the client is closed. It unlocks mu.
 func (q *spanQueue) startNext(b *batch) {
-	for len(q.running) > 0 && (!q.running[0].inside || b.now-q.running[0].entered > longestStay) {
-		q.remove(q.running[0])
-		q.running = dropFront(q.running, 1)
-	}
 	n := 0
-	for ; n < len(q.waiting) && (q.inside < q.limit || b.client.closed()); n++ {
-		q.admit(q.waiting[n], b.now)
+	for n < len(q.waiting) && (q.admit(q.waiting[n], b.now) || b.client.closed()) {
+		n++
 	}
 	next := slices.Clone(q.waiting[:n])
 	q.waiting = dropFront(q.waiting, n)

@@ -53,9 +53,8 @@ type conductor struct {
 	began, deadline instant
 	group           int
 	payer           uint32
-	// inside is set while it has a place, which it got at entered. They belong to the spanQueue.
-	inside  bool
-	entered instant
+	// pass belongs to the spanQueue.
+	pass pass
 
 	mu      sync.Mutex
 	machine *basket.Coordinator
@@ -64,7 +63,8 @@ type conductor struct {
 	// underWay counts the steps, and trouble is why the last of those that matter to the call has failed.
 	underWay int
 	trouble  error
-	paused   bool
+	// paused is set once it has waited for another request, and rerouted once a step has had to be sent again.
+	paused, rerouted bool
 	// renewal is stopped when the call is done.
 	renewal *time.Timer
 	// over is nil until somebody waits for it to be closed, after the last step.
@@ -102,12 +102,8 @@ var errContended = ServerError("TRYAGAIN undecided: other requests across slots 
 
 // conduct starts a call whose keys are in several slots.
 func (b *batch) conduct(call *Call) {
-	var seed [16]byte
-	rand.Read(seed[:])
 	d := &conductor{client: b.client, began: b.now, deadline: call.deadline, group: call.relay.Group, payer: call.relay.Payer, call: call}
-	r := call.named.request
-	r.Plenty, r.Ensembles, r.LastLoss = &b.client.conductors.plenty, len(*b.client.routes.Load()), b.client.home.lastLoss()
-	d.machine = basket.NewCoordinator(r, seed, call.deadline-b.now)
+	call.keepsPlace = call.named.request.Closes()
 	if starts, err := b.client.conductors.queue.enter(d, b.now); err != nil {
 		call.finish(err)
 	} else if starts {
@@ -116,6 +112,11 @@ func (b *batch) conduct(call *Call) {
 }
 
 func (d *conductor) start(b *batch) {
+	var seed [16]byte
+	rand.Read(seed[:])
+	r := d.call.named.request
+	r.Plenty, r.Ensembles, r.LastLoss = &b.client.conductors.plenty, len(*b.client.routes.Load()), b.client.home.lastLoss()
+	d.machine = basket.NewCoordinator(r, seed, d.deadline-d.began)
 	b.client.conductors.add(d)
 	d.mu.Lock()
 	d.renewal = time.AfterFunc(basket.RenewEvery, d.renew)
@@ -150,9 +151,8 @@ func (d *conductor) proceed(b *batch, steps []basket.Step) {
 			close(d.over)
 		}
 	}
-	pauses := !d.paused && slices.ContainsFunc(steps, func(s basket.Step) bool { return s.After > 0 || s.Waits })
-	d.paused = d.paused || pauses
-	timed := known && !d.paused && d.trouble == nil && len(result.Versions) > 0 && len(steps) > 0
+	d.paused = d.paused || slices.ContainsFunc(steps, func(s basket.Step) bool { return s.After > 0 || s.Waits })
+	timed := known && !d.paused && !d.rerouted && d.trouble == nil
 	var sender Sender
 	var usher Usher
 	var outlook basket.Outlook
@@ -171,10 +171,9 @@ func (d *conductor) proceed(b *batch, steps []basket.Step) {
 			s.start(b)
 		}
 	}
-	if usher != nil && d.usher(usher, outlook, held) {
-		pauses = true // The request that it waits for may need its place.
-	}
-	if call != nil && (known || pauses) {
+	// The request that it waits for may need its pass.
+	yields := usher != nil && d.usher(usher, outlook, held)
+	if call != nil && (known || yields) {
 		d.client.conductors.queue.leave(b, d, timed)
 	}
 	if known && call != nil {
@@ -238,6 +237,7 @@ func (d *conductor) ended(s *stepCall) {
 	if d.underWay--; s.Err != nil && !s.Tidies {
 		d.trouble = s.Err
 	}
+	d.rerouted = d.rerouted || s.sends > 1
 	steps := d.machine.Handle(s.Step, reply, b.now-d.began)
 	s.whole = nil
 	if s.Step, s.conductor, s.values, s.relay = (basket.Step{}), nil, nil, (Relay{}); cap(s.request) <= ordinaryBytes {

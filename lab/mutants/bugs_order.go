@@ -18,6 +18,8 @@ var orderBugs = []mutant{
 		[]edit{{"protocol/participant", "&& c.Verb != basket.Increment {", "{"}}},
 	{"reserve-stays-in-its-slot", "a full cluster refuses a payment whose hold has reserved room in another slot",
 		[]edit{{"protocol/basket", "credit == 0 && spare > 0:", "credit == 0 && spare > 0 && false:"}}},
+	{"reserve-lost-when-busy", "a full cluster refuses a payment whose hold's slot has to wait",
+		[]edit{{"protocol/basket", "credit == 0 && c.request.Conditional &&", "false &&"}}},
 	{"reserve-spent-twice", "each part of a payment may use all that its hold has reserved",
 		[]edit{{"protocol/basket", "case c.stopped || spare < 0:", "case c.stopped:"}}},
 	{"reserve-not-counted", "a full cluster promises room that it does not have",

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/room"
 )
 
@@ -36,4 +37,23 @@ func TestAFullClusterHasRoomForThePaymentsThatHoldsHaveReservedAndNoMore(t *test
 			giveRoom(room.Plenty, cast...)
 		})
 	}
+}
+
+func TestAPaymentWhoseHoldIsBusyStillHasItsReserve(t *testing.T) {
+	t.Parallel()
+	p := calm(4, 1)
+	p.memoryLimit = 1 << 20
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		s.exchange("SET {b}invoices 0")
+		s.require(s.applies(false, "hold", "SET {b}seat held PX 3600000 RESERVE 2048"), "the hold is refused")
+		giveRoom(room.Full, cast...)
+		s.pass(s.lease)
+		_, finishOther := s.coordinate("CAS.DO {a}other INCRBY {b}invoices 1", upToTheDecision)
+		c, goOn := s.coordinate("CAS.DO {a}pay IFEQ {b}seat held SET {b}seat sold INCRBY {b}invoices 1 SET {c}outbox "+strings.Repeat("x", 1800), 3)
+		finishOther(stepsInAll)
+		goOn(4 * stepsInAll)
+		result, fate, _ := c.Outcome()
+		s.require(fate == basket.Answered && result.Applied(), "the payment ends with %v, %+v", fate, result)
+		giveRoom(room.Plenty, cast...)
+	})
 }

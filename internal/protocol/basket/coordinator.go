@@ -342,6 +342,11 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 		// The cluster may be full, and this a payment whose hold has reserved room for it in another slot.
 		c.stopped, c.credit = false, spare
 		c.prepare(0, len(c.parts), 0)
+	case c.stopped && credit == 0 && c.request.Conditional && slices.ContainsFunc(c.parts, func(p part) bool { return p.isHeldUp() && !p.unanswered }):
+		// The part that is held up may be the one with that room.
+		c.stopped = false
+		c.spoiled++
+		c.waitToPrepare()
 	case c.stopped || spare < 0:
 		c.giveUp()
 	case c.isHeldUp():

@@ -43,7 +43,7 @@ func (c *Call) recognize(command string) {
 		// Steps go on after the call is done, so it gives its arguments away.
 		c.kind, c.request, c.named = kindSpan, nil, &named{request: request, several: several}
 	} else if err == nil {
-		c.named, c.keepsPlace = &named{doubt: admission.RetryState{Keep: request.Keep}}, request.Closes()
+		c.named, c.keepsPlace = &named{doubt: admission.RetryState{Keep: request.Keep}}, request.Pays()
 	}
 }
 

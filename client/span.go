@@ -103,7 +103,7 @@ var errContended = ServerError("TRYAGAIN undecided: other requests across slots 
 // conduct starts a call whose keys are in several slots.
 func (b *batch) conduct(call *Call) {
 	d := &conductor{client: b.client, began: b.now, deadline: call.deadline, group: call.relay.Group, payer: call.relay.Payer, call: call}
-	call.keepsPlace = call.named.request.Closes()
+	call.keepsPlace = call.named.request.Pays()
 	if starts, err := b.client.conductors.queue.enter(d, b.now); err != nil {
 		call.finish(err)
 	} else if starts {

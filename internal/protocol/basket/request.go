@@ -421,6 +421,11 @@ func (r *Request) Closes() bool {
 	return slices.ContainsFunc(r.Clauses, closes) && !slices.ContainsFunc(r.Clauses, opens)
 }
 
+// Pays is Closes, but also for a payment that gives some record a timer. An overload refuses all other requests first.
+func (r *Request) Pays() bool {
+	return r.Closes() || slices.ContainsFunc(r.Clauses, func(c Clause) bool { return c.Verb == Persist })
+}
+
 // Fingerprint is the same for two requests that have the same clauses, in whichever case their keywords are.
 func (r *Request) Fingerprint() [16]byte {
 	var room [1024]byte

@@ -74,15 +74,15 @@ type attempt struct {
 	startBy  instant // that write cannot start after this; never beyond deadline
 	hops     uint8   // redirections since the last pause
 	pauses   uint8
-	sends    uint8 // how often it has joined a connection, up to a few
 	late     uint8 // refusals so slow that it may have missed startBy
 	// place is its name in the queue for marked keys, once it has met one.
 	place uint32
 	// downAt is the route of the highest epoch by which it was refused for want of a majority, or zero.
-	downAt   route
-	route    route         // of the slot when the call was last dispatched
-	heldUp   time.Duration // by undecided requests across slots
-	obstacle error         // why the last attempt failed
+	downAt      route
+	firstLeader *node         // to which it was first dispatched
+	route       route         // of the slot when the call was last dispatched
+	heldUp      time.Duration // by undecided requests across slots
+	obstacle    error         // why the last attempt failed
 }
 
 // window is how long a node has to start the write.

@@ -70,9 +70,9 @@ func (q *spanQueue) takeEnded(now instant) (ended []*Call) {
 }
 
 // leave gives up a request's pass, if it still has one.
-func (q *spanQueue) leave(b *batch, d *conductor, timeCounts bool) {
+func (q *spanQueue) leave(b *batch, d *conductor, how passage) {
 	q.mu.Lock()
-	q.window.leave(b.now, d.pass, timeCounts)
+	q.window.leave(b.now, d.pass, how)
 	d.pass = pass{}
 	q.startNext(b)
 }

@@ -63,7 +63,7 @@ type conductor struct {
 	// underWay counts the steps, and trouble is why the last of those that matter to the call has failed.
 	underWay int
 	trouble  error
-	// paused is set once it has waited for another request, and rerouted once a step has had to be sent again.
+	// paused is set once it has waited for another request, and rerouted once a step's leader has been replaced.
 	paused, rerouted bool
 	// renewal is stopped when the call is done.
 	renewal *time.Timer
@@ -152,7 +152,12 @@ func (d *conductor) proceed(b *batch, steps []basket.Step) {
 		}
 	}
 	d.paused = d.paused || slices.ContainsFunc(steps, func(s basket.Step) bool { return s.After > 0 || s.Waits })
-	timed := known && !d.paused && !d.rerouted && d.trouble == nil
+	how := smooth
+	if d.rerouted {
+		how = rerouted
+	} else if !known || d.paused || d.trouble != nil {
+		how = troubled
+	}
 	var sender Sender
 	var usher Usher
 	var outlook basket.Outlook
@@ -174,7 +179,7 @@ func (d *conductor) proceed(b *batch, steps []basket.Step) {
 	// The request that it waits for may need its pass.
 	yields := usher != nil && d.usher(usher, outlook, held)
 	if call != nil && (known || yields) {
-		d.client.conductors.queue.leave(b, d, timed)
+		d.client.conductors.queue.leave(b, d, how)
 	}
 	if known && call != nil {
 		b.flush() // The caller's next request should not find the marks still there.
@@ -223,13 +228,9 @@ func (s *stepCall) start(b *batch) {
 func (d *conductor) ended(s *stepCall) {
 	b := batch{client: d.client, now: d.client.now()}
 	reply := basket.Reply{Fate: basket.Unknown}
-	switch pause := basket.Pause(b.now-d.began, uint64(b.now)); {
+	switch {
 	case s.Err == nil:
 		reply = basket.Reply{Body: s.values}
-	case errors.Is(s.Err, ErrBusy) && (s.Tidies || s.Urgent) && b.now+pause < s.deadline:
-		// Turning these away would add to the load, since others wait for their keys.
-		d.client.dispatchAfter(pause, &s.Call)
-		return
 	case errors.Is(s.Err, ErrNotApplied):
 		reply.Fate = basket.NotApplied
 	}
@@ -237,7 +238,8 @@ func (d *conductor) ended(s *stepCall) {
 	if d.underWay--; s.Err != nil && !s.Tidies {
 		d.trouble = s.Err
 	}
-	d.rerouted = d.rerouted || s.sends > 1
+	d.rerouted = d.rerouted || s.firstLeader != nil && s.firstLeader != d.client.routes.Load().of(s.slot).node
+	d.paused = d.paused || s.pauses > 0
 	steps := d.machine.Handle(s.Step, reply, b.now-d.began)
 	s.whole = nil
 	if s.Step, s.conductor, s.values, s.relay = (basket.Step{}), nil, nil, (Relay{}); cap(s.request) <= ordinaryBytes {

@@ -11,7 +11,8 @@ import "time"
 type window struct {
 	// slack is how much longer an answer may take besides, so that noise is not taken for a queue. No call waits in line for over longestWait.
 	slack, longestWait time.Duration
-	size               int
+	// lent is added to the size for calls that are stuck. Each round halves it.
+	size, lent int
 	// floor is what an answer takes without a queue. The size aims at answers that take target.
 	floor, target time.Duration
 	// slowest is about the most that the last few have taken.
@@ -121,13 +122,21 @@ func (w *window) isTooLate(now, joined, deadline instant, keepsPlace bool) bool 
 	return late
 }
 
-func (w *window) isFull() bool { return w.inside >= w.size || w.halvedFor > 0 && w.inside >= w.size/2 }
+// limit returns how many calls may be under way for now.
+func (w *window) limit() int {
+	if w.halvedFor > 0 {
+		return w.size/2 + w.lent
+	}
+	return w.size + w.lent
+}
+
+func (w *window) isFull() bool { return w.inside >= w.limit() }
 
 // enter returns false if the call must wait.
 func (w *window) enter(now, joined, deadline instant) (pass, bool) {
 	if w.isFull() && now-w.movedAt >= 4*max(w.target, w.slowest) {
 		// They all wait for something else, such as an ensemble that is down, and must not hold up the others.
-		w.size = max(w.size, w.inside*(1+min(w.halvedFor, 1))) + silentGrowth
+		w.lent += max(w.inside-w.limit(), 0) + max(silentGrowth, w.size/4)
 	}
 	if w.isFull() {
 		w.heldAt = now
@@ -137,14 +146,28 @@ func (w *window) enter(now, joined, deadline instant) (pass, bool) {
 	return pass{now, deadline - joined, w.inside}, true
 }
 
-// leave ends a pass. The call's time does not count if it has waited for another call, or for a new leader.
-func (w *window) leave(now instant, p pass, timeCounts bool) {
+// A passage is how a call has got on. Only the time of a smooth one counts.
+type passage uint8
+
+const (
+	smooth passage = iota
+	// troubled is for one that has failed, or has waited for another call.
+	troubled
+	// rerouted is for one that has had to find a new leader.
+	rerouted
+)
+
+// leave ends a pass.
+func (w *window) leave(now instant, p pass, how passage) {
 	if p.met == 0 {
 		return
 	}
-	if w.inside--; !timeCounts {
-		// The window has grown to make up for such calls.
-		w.size = max(w.size-1, leastWindow)
+	switch w.inside--; how {
+	case troubled:
+		w.lent = max(w.lent-1, 0)
+		return
+	case rerouted:
+		w.lent = min(w.lent+1, max(w.lent, w.size)) // Those that a failover has held up must catch up.
 		return
 	}
 	took := max(now-p.at, 1)
@@ -167,7 +190,7 @@ func (w *window) resize() {
 	// By Little's law, that is the rate of answers.
 	mean, rate := w.took/time.Duration(w.answers), float64(w.met)/float64(w.took)
 	wasFull, earlier := w.heldAt >= w.began, w.mean
-	w.mean = mean
+	w.mean, w.lent = mean, w.lent/2
 	switch {
 	case w.halvedFor > 0:
 		if w.goesOnHalving(mean) {

@@ -44,6 +44,7 @@ type answer struct {
 	at, joined instant
 	sender     int
 	pass       pass
+	how        passage
 }
 
 type answers []answer
@@ -60,8 +61,9 @@ type outcome struct {
 	median, longest                 time.Duration
 }
 
-// play runs for 20 s, with calls that have a gateway's time.
-func (m modelled) play(from instant) (o outcome) {
+// play runs for 20 s, with calls that have a gateway's time. At 5 s, nearly all of them wait for a failover.
+func (m modelled) play(from instant, failover time.Duration) (o outcome) {
+	failure := map[bool]instant{true: 5 * time.Second, false: time.Hour}[failover > 0]
 	const timeout, step, end = 1400 * ms, ms / 4, 20 * time.Second
 	options, random := Options{}.withDefaults(), rand.New(rand.NewPCG(1, 2))
 	windows, lines := slices.Repeat([]window{newWindow(&options)}, m.senders), make([][]instant, m.senders)
@@ -77,7 +79,7 @@ func (m modelled) play(from instant) (o outcome) {
 	for now := step; now < end; now += step {
 		for len(due) > 0 && due[0].at <= now {
 			a := heap.Pop(&due).(answer)
-			if windows[a.sender].leave(now, a.pass, true); a.joined >= from {
+			if windows[a.sender].leave(now, a.pass, a.how); a.joined >= from {
 				waits = append(waits, now-a.joined)
 			}
 			count(&o.perSecond, now)
@@ -95,7 +97,11 @@ func (m modelled) play(from instant) (o outcome) {
 					count(&o.refusedLate, joined)
 				} else if p, admitted := w.enter(now, joined, joined+timeout); admitted {
 					busyUntil = max(busyUntil, now) + time.Second/time.Duration(m.capacity(now))
-					heap.Push(&due, answer{busyUntil + m.distance(now, random), joined, i, p})
+					a := answer{busyUntil + m.distance(now, random), joined, i, p, smooth}
+					if a.at > failure && now < failure+failover && random.IntN(8) > 0 {
+						a.at, a.how = failure+failover+m.distance(now, random), rerouted
+					}
+					heap.Push(&due, a)
 				} else {
 					break
 				}
@@ -116,10 +122,11 @@ func TestDistanceIsNeverTakenForOverload(t *testing.T) {
 		"a zone is lost":                  {1, rising(5000), steady(10_000), spread(afterFive(250*ms, 380*ms))},
 		"a zone is lost in a small sale":  {1, steady(120), steady(10_000), spread(afterFive(250*ms, 380*ms))},
 		"a zone is lost, with 8 senders":  {8, steady(5000), steady(10_000), spread(afterFive(250*ms, 380*ms))},
+		"a near zone is lost":             {1, steady(5000), steady(10_000), spread(always(10 * ms))},
 		"all leaders move far away":       {1, steady(5000), steady(10_000), spread(afterFive(8*ms, 150*ms))},
 		"a third of the leaders move far": {1, steady(5000), steady(10_000), someAreFar},
 	} {
-		o := m.play(4 * time.Second)
+		o := m.play(4*time.Second, 450*ms)
 		if t.Logf("%s: %+v", name, o); o.refused+o.refusedLate > 0 {
 			t.Errorf("%s: calls are refused", name)
 		}
@@ -141,7 +148,7 @@ func TestAnOverloadIsServedAtTheCapacityAndTheRestRefusedAtOnce(t *testing.T) {
 		"with 2 senders":              {modelled{2, afterFive(1000, 40_000), steady(10_000), spread(always(8 * ms))}, time.Second},
 		"with 16 senders":             {modelled{16, afterFive(1000, 40_000), steady(10_000), spread(always(8 * ms))}, time.Second},
 	} {
-		o, capacity := c.play(9*time.Second), c.capacity(never)
+		o, capacity := c.play(9*time.Second, 0), c.capacity(never)
 		if t.Logf("%s: %+v", name, o); o.perSecond < capacity*9/10 || o.refusedLate > o.refused/50 || o.median > c.median || o.longest > 1400*ms {
 			t.Errorf("%s: too few are served, or too late", name)
 		}

@@ -25,8 +25,6 @@ type Step struct {
 	Waits bool
 	// Decides is set for the one step by which the request takes effect.
 	Decides bool
-	// Urgent is set if the request has all that it needs, so that turning the step away would only keep others waiting.
-	Urgent bool
 	// Tidies is set if it only does what the cluster would do later. Such a step may be sent after the timeout.
 	Tidies bool
 

@@ -28,7 +28,7 @@ func (c *Coordinator) readPositions() {
 			c.setPosition(ensemble, DecidingWrite)
 		default:
 			c.awaited++
-			c.sendPart(Step{command: PositionCommand, part: from, Urgent: true}, nil)
+			c.sendPart(Step{command: PositionCommand, part: from}, nil)
 		}
 	}
 	if c.awaited == 0 {
@@ -89,7 +89,7 @@ func (c *Coordinator) decide(result Result) {
 }
 
 func (c *Coordinator) sendDecision(s Step) {
-	s.command, s.Writes, s.Decides, s.Urgent = DecideCommand, true, true, true
+	s.command, s.Writes, s.Decides = DecideCommand, true, true
 	c.sendHome(s, c.decision.Append(make([]byte, 0, 2*usualMessage)))
 }
 

@@ -52,6 +52,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [learners](learners.md) | why an incoming peer is proven before the joint view; five smaller stalls |
 | [saved-replies](saved-replies.md), [pools](pools.md) | requests that can be sent again, and their budget; a quantity whose holds come back by themselves |
 | [rules-of-an-order](rules-of-an-order.md) | limits that change, partial refunds, counters, room for a payment, and showing what is left |
+| [overload-and-distance](overload-and-distance.md) | how much a client sends at once, and whom it refuses |
 | [across-slots](across-slots.md) | one request on many slots: the protocol, why it is safe, and what it costs |
 | [seeing-through-marks](seeing-through-marks.md) | one view of undecided keys for expiry, pools, votes and subscribers |
 | [eras](eras.md) | replacing a lost root: first shut the old one out, then ask what it did |
@@ -333,7 +334,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [X10 and X11](x10-deployments.md) | two wrong assumptions of the deployments |
 | [X12 and X14](x12-exit-statuses-of-disks.md) | exit statuses, the ballast off Linux, and three small faults of a start |
 | [A18](a18-a-dead-cell-not-recorded.md) | a cell that died as a whole was not recorded as down |
-| [A20](a20-a-round-trip-that-grows.md) | a round trip that grows is taken for a queue (open) |
+| [A20](a20-a-round-trip-that-grows.md) | a round trip that grows was taken for a queue |
 | [T14](t14-unchecked-fixes.md) | four fixes had no test |
 | [T16](t16-a-freeze-outlasts-its-deadline.md) | a test of the box office failed on slower machines |
 | [T19](t19-ballast-of-an-emptied-store.md) | an emptied store kept ballast that it could never use |

@@ -1,0 +1,51 @@
+# Overload and distance
+
+## The problem
+
+Six nodes in three zones, 20, 40 and 60 ms apart, sold 120 baskets a second through a gateway. When one zone was cut off, new leaders served within 0.6 s, but baskets waited for up to 24 s, and 12,490 tries were refused as overload. The nodes were nearly idle.
+
+A log of the limit on baskets showed why. It remembered the quickest basket ever, which had taken 55 ms. After the cut the quickest took 130 ms, which was over twice that. So it fell from 128 to 16 within two seconds, mostly while nobody was waiting, and 16 baskets of 300 ms are 53 a second. Its memory rose by a sixteenth at a time, and only while the limit was at its least.
+
+The limit on each connection was a second mechanism with the same fault ([A20](a20-a-round-trip-that-grows.md)). It also sent 512 calls before it knew anything of the node, which left writes unknown (L25). Neither knew a payment from a hold.
+
+## Options
+
+| What tells a queue from distance | Verdict |
+|---|---|
+| The quickest answer so far | It cannot learn that the distance has grown. |
+| A fixed share of the timeout | It needs no memory. But an overload would then run at 700 ms, and beyond about 100 ms each basket renews its marks, which costs a third of the capacity or more. |
+| The node says that it is short of CPU, or a probe shows its socket's queue | This was not built. It misses a queue at the followers, and on a noisy machine a false signal would cause the same jam. |
+| **Change the window, and see whether the time follows** | This was chosen. Its mistakes are on the side of sending too much, and the next halving finds them. |
+
+## The window
+
+One type now serves both limits. Each round, it takes the rate from Little's law, and sets its size so that answers take half as long again as the *floor*, and 20 ms more. When a full window meets that target, it first tries a larger one, for as long as the rate rises. If the rate does not, it goes back, and halves itself until answers get no quicker. That gives the floor, which it measures again every 16 rounds.
+
+Nobody is refused before such a try, except for a call whose time has nearly run out in line. The steps of a basket need no pass, since it has been let in once.
+
+Payments are not moved to the front of the line, because one may have to wait for an earlier hold of its connection. They may join a line eight times as long, which comes to the same once the line is kept short.
+
+## What failed on the way
+
+A model with one server (`client/window_test.go`) was a good guide to distance, and a bad one to overload. Its capacity does not fall when it is sent more.
+
+| Attempt | What happened |
+|---|---|
+| Halve first | In the model, a lost zone then leaves too little for a second or more, and calls are refused. |
+| Raise the floor whenever answers are far beyond the target | It passed the model. On real nodes the window went from 257 to 1,941 while the rate fell to nothing. At 8,000 orders a second on eight cores, one run of three sold 1,009, against 1,194 to 1,454 before the change, and two runs collapsed at 4,000. A try must be judged by the rate. |
+| A call stops counting after a while, or when it waits for a mark | Thousands that waited at a sold-out pool took the processors with their renewals, outside the window. Now they count, and the window is lent room only if nothing at all moves. |
+| 10 ms of slack | Halving went on into the range where commits are no longer shared, and cost a fifth of the rate. |
+| Shrink by one for each call that was stuck | A failover then left a distant window a quarter of its size. It now grows by one for each instead. |
+| Double whenever a round is under the target | The mean lags behind the size, so a real queue overshot. It doubles only if the mean has not risen. |
+
+## Libraries that pipeline
+
+A gateway stops reading a connection that has no room, so ioredis's overload piled up in its socket and never reached the window. Payments came after their holds had ended. Timing the socket's bytes did not work, since most of the wait is in the sender's buffers. Telling the window that its line was longer than it looked refused only a seventh, since most of those requests wait for their turn in the gateway. So `resp/arrears.go` refuses holds as it reads them. On two cores, at about four times the capacity, sales went from 144 a second to 528.
+
+rueidis keeps 1,024 requests under way, and queues the rest itself. To a gateway that is the same traffic as 1,024 callers who each wait for their answer, and it would have to refuse those too. This is not solved.
+
+## Limits
+
+- Senders that share a queue may each take the others' for distance. In the model, 16 of them still get the whole capacity, but answers take 350 ms in place of 160.
+- From far away, a window at most doubles in a round of half a second. A sale that opens at 5,000 baskets a second on one new client has some refused in its first seconds.
+- A gateway still tries a command of one slot again until its time is up.

@@ -8,17 +8,47 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
 // A cluster is `tutti dev` on cores of its own. Nothing here depends on the binary's release.
 type cluster struct {
-	node, gateway string
+	// node is the cluster's address.
+	node     string
+	gateways []string
+	// gateway is the one that a sender is to use.
+	gateway string
 	// relay is the path of relay.js.
 	relay string
 	cores map[string]bool
 	stop  func()
+}
+
+func newCluster(o *options) *cluster {
+	c := &cluster{node: fmt.Sprint("127.0.0.1:", o.port+1), gateway: fmt.Sprint("127.0.0.1:", o.port), relay: o.relay, cores: map[string]bool{}}
+	c.gateways = []string{c.gateway}
+	for _, core := range o.serverCores {
+		c.cores[fmt.Sprint("cpu", core)] = true
+	}
+	return c
+}
+
+// dial returns a sender that has a client of the given kind for each gateway, and uses them in turn.
+func (c cluster) dial(ctx context.Context, name string) (sender, error) {
+	senders := make([]sender, len(c.gateways))
+	for i := range senders {
+		var err error
+		c.gateway = c.gateways[i]
+		if senders[i], err = dialers[name](ctx, &c); err != nil {
+			return nil, err
+		}
+	}
+	var turn atomic.Uint64
+	return func(ctx context.Context, words ...string) ([]int64, error) {
+		return senders[turn.Add(1)%uint64(len(senders))](ctx, words...)
+	}, nil
 }
 
 func startCluster(ctx context.Context, o *options) (*cluster, error) {
@@ -26,10 +56,7 @@ func startCluster(ctx context.Context, o *options) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{node: fmt.Sprint("127.0.0.1:", o.port+1), gateway: fmt.Sprint("127.0.0.1:", o.port), relay: o.relay, cores: map[string]bool{}}
-	for _, core := range o.serverCores {
-		c.cores[fmt.Sprint("cpu", core)] = true
-	}
+	c := newCluster(o)
 	args := []string{"-c", o.serverCores.String(), o.tutti, "dev", "--nodes", strconv.Itoa(o.nodes), "--dir", filepath.Join(dir, "data"),
 		"--port", strconv.Itoa(o.port + 1), "--gateway", c.gateway}
 	dev := exec.Command("taskset", append(args, strings.Fields(o.devArgs)...)...)

@@ -24,8 +24,8 @@ import (
 
 type options struct {
 	tutti, devArgs, dir, relay string
-	clients, rates             string
-	nodes, port                int
+	clients, rates, layout     string
+	nodes, port, seats         int
 	length, settle             time.Duration
 	serverCores, loadCores     cores.Set
 	watch, turnAway, asJSON    bool
@@ -52,12 +52,17 @@ func main() {
 	flag.BoolVar(&o.watch, "watch", true, "have a seat map follow the sale")
 	flag.BoolVar(&o.turnAway, "turn-away", false, "have a fan leave if her hold is not applied, as in an overload, and try every rate")
 	flag.BoolVar(&o.asJSON, "json", false, "print each result as a line of JSON")
+	flag.StringVar(&o.layout, "bad-day", "", "play the bad day instead, with zones that are `near or far`; it needs root")
+	flag.IntVar(&o.seats, "seats", 12_000_000, "how many seats the bad day's fleet has sold before")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	err := o.loadCores.PinSelf()
+	if err == nil && o.layout != "" {
+		err = o.badDay(ctx)
+	}
 	for name := range strings.SplitSeq(o.clients, ",") {
-		if err == nil {
+		if err == nil && o.layout == "" {
 			err = o.try(ctx, name)
 		}
 	}
@@ -82,7 +87,7 @@ func (o *options) try(ctx context.Context, name string) error {
 		if err != nil || rate < 1 {
 			return fmt.Errorf("%q is not a number of orders a second", text)
 		}
-		r, err := o.sell(ctx, c, name, rate)
+		r, err := o.sell(ctx, c, name, rate, nil)
 		if err != nil {
 			return fmt.Errorf("%s at %d a second: %w", name, rate, err)
 		}
@@ -98,8 +103,8 @@ func (o *options) try(ctx context.Context, name string) error {
 	return nil
 }
 
-// sell holds one sale on fresh keys, and audits it.
-func (o *options) sell(ctx context.Context, c *cluster, name string, rate int) (r report, _ error) {
+// sell holds one sale on fresh keys, and audits it. It calls atOpening as that begins, unless that is nil.
+func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, atOpening func()) (r report, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	office, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{c.gateway}, ForceSingleClient: true})
@@ -123,7 +128,7 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int) (
 
 	selling, closeDoors := context.WithTimeout(ctx, o.length+grace)
 	defer closeDoors()
-	if s.send, err = dialers[name](selling, c); err != nil {
+	if s.send, err = c.dial(selling, name); err != nil {
 		return r, err
 	}
 	if _, err := s.send(selling, "POOL.GET", s.pool(0)); err != nil {
@@ -131,6 +136,9 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int) (
 	}
 	seats.takeAges()
 	before := c.busy()
+	if atOpening != nil {
+		atOpening()
+	}
 	s.run(selling)
 	r = s.report(o.length, c.busy()-before)
 	r.Client, r.Offered, r.MapAgeP99 = name, rate, quantile(seats.takeAges(), 0.99)

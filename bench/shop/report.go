@@ -21,6 +21,8 @@ type report struct {
 	HoldP50       float64 `json:"hold_p50"`
 	HoldP99       float64 `json:"hold_p99"`
 	HoldMax       float64 `json:"hold_max"`
+	// LongestWait is of all the requests that were answered.
+	LongestWait float64 `json:"longest_wait"`
 	// These two are of all holds of the show that sells out, won or refused, before and after its first "too few".
 	BeforeSellOutP99 float64 `json:"before_sell_out_p99"`
 	AfterSellOutP99  float64 `json:"after_sell_out_p99"`
@@ -78,6 +80,7 @@ func (s *sale) report(length, cpu time.Duration) report {
 	r.Won, r.Sold, r.TurnedAway = rate(wonInTime), rate(sold), rate(len(departures))
 	r.TurnedAwayP50, r.TurnedAwayP99 = quantile(departures, 0.5), quantile(departures, 0.99)
 	r.HoldP50, r.HoldP99, r.HoldMax = quantile(wins, 0.5), quantile(wins, 0.99), quantile(wins, 1)
+	r.LongestWait = max(r.HoldMax, quantile(refusals, 1), quantile(followUps, 1))
 	r.BeforeSellOutP99, r.AfterSellOutP99 = quantile(before, 0.99), quantile(after, 0.99)
 	r.RefusalP99, r.FollowUpP99, r.GeneratorLagP99 = quantile(refusals, 0.99), quantile(followUps, 0.99), quantile(lags, 0.99)
 	r.MicrosPerRequest = int(cpu.Microseconds()) / max(len(wins)+len(refusals)+len(followUps), 1)

@@ -41,9 +41,9 @@ type Line struct {
 	EndsWithClaims bool `json:"ends_with_claims,omitzero"`
 	Guarded        bool `json:"guarded,omitzero"`
 	Reserve        int  `json:"reserve,omitzero"`
-	// Left is the microseconds that a duration had to go, and Expires is a date.
-	Left    int64     `json:"left_us,omitzero"`
-	Expires time.Time `json:"expires,omitzero"`
+	// Left is the microseconds that a duration had to go, and Expires is a date in microseconds since 1970. Some dates have no form in RFC 3339.
+	Left    int64 `json:"left_us,omitzero"`
+	Expires int64 `json:"expires_us,omitzero"`
 }
 
 // Export writes the keys that have a prefix as JSON Lines, as a restore would make them, and returns how many there are. A pool comes
@@ -116,7 +116,7 @@ func lineOf(e table.Entry) (l Line) {
 	if e.Expiry.IsDuration() {
 		l.Left = e.Expiry.End()
 	} else if e.Expiry != 0 {
-		l.Expires = time.UnixMicro(e.Expiry.End()).UTC()
+		l.Expires = e.Expiry.End()
 	}
 	return l
 }

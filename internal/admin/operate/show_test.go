@@ -18,7 +18,7 @@ import (
 func TestAnExportHasOneShowWithItsWholePools(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 1})
 	for _, command := range []string{
-		"SET e1:note <b>\"", "SET e1:\xff \xfe", "SET e1:dated x PXAT 4102444800000", "SET e2:note other",
+		"SET e1:note <b>\"", "SET e1:\xff \xfe", "SET e1:dated x EXAT 4102444800000", "SET e2:note other",
 		"POOL.SET e1:{a} 10", "POOL.TAKE e1:{a} ann:{a} 2", "POOL.SET limit:{b} 0", "POOL.SET pool:{b} 7", "POOL.TAKE pool:{b} bob:{b} 1",
 		"CAS.DO e1:request SET e1:seat ann PX 3600000 RESERVE 100 TAKE pool:{b} e1:{b} 3 PX 3600000",
 	} {
@@ -48,7 +48,7 @@ func TestAnExportHasOneShowWithItsWholePools(t *testing.T) {
 		`{"type":"claim","key":"e1:{b}","pool":"pool:{b}","amount":3,"capacity":7,"left_us":1}`,
 		`{"type":"pool","key":"e1:{a}","capacity":10}`,
 		`{"type":"pool","key":"pool:{b}","capacity":7}`,
-		`{"type":"string","key":"e1:dated","value":"x","expires":"2100-01-01T00:00:00Z"}`,
+		`{"type":"string","key":"e1:dated","value":"x","expires_us":4102444800000000000}`,
 		`{"type":"string","key":"e1:note","value":"\u003cb\u003e\""}`,
 		`{"type":"string","key":"e1:seat","value":"ann","guarded":true,"reserve":100,"left_us":1}`,
 		`{"type":"string","key_base64":"ZTE6/w==","value_base64":"/g=="}`,

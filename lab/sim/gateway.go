@@ -18,7 +18,7 @@ import (
 func RunGateway(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	g := &gateway{world: w, fence: new(admission.Fence), trouble: pick(w.rand, 0, 0.05, 0.3)}
-	g.trip = pick(w.rand, time.Millisecond, 20*time.Millisecond, 150*time.Millisecond)
+	g.trip = pick(w.rand, time.Millisecond, 20*time.Millisecond, slowTrip)
 	return w.try(func() {
 		g.openConnections()
 		g.planPauses()
@@ -97,6 +97,9 @@ type convoy struct {
 }
 
 const answerWithin = 1400 * time.Millisecond
+
+// slowTrip is like syncs of 300 ms. Only then can the writes of one key take more than a later command's time (R67).
+const slowTrip = 150 * time.Millisecond
 
 func (g *gateway) instant(at time.Duration) mono.Time { return mono.Time(time.Hour + at) }
 

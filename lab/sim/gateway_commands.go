@@ -97,7 +97,7 @@ func (g *gateway) openConnections() {
 
 func (g *gateway) audit() {
 	for _, p := range g.commands {
-		calm := g.trouble == 0 && !p.from.gone && (!p.from.lostTime || p.ended < p.entered+answerWithin)
+		calm := g.trouble == 0 && !p.from.gone && (!p.from.lostTime || p.ended < p.entered+answerWithin || g.trip < slowTrip)
 		g.require(p.over, "%v is never answered", p)
 		g.require(p.told == admission.Answered || !calm, "%v fails, and nothing is wrong", p)
 		g.require(p.told == admission.Unknown || (p.told == admission.Answered) == (p.effectAt != 0), "%v is told %d, which is untrue", p, p.told)

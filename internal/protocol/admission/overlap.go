@@ -55,8 +55,9 @@ func (p *Place) Yield() Wakes {
 	if p.yields {
 		return nil
 	}
-	p.yields = true
-	return p.changed()
+	wakes := p.sleepers
+	p.yields, p.sleepers = true, nil
+	return wakes
 }
 
 // Ask comes before each round of a basket's steps that write. After a Wait or a Park it is repeated with the same Outlook.
@@ -151,14 +152,8 @@ func (p *Place) askToRefuse(o basket.Outlook) Verdict {
 		}
 	}
 	for st, others := range p.stakes {
-		var ahead *Place
-		if int(st.clause) == o.Failed && st.heedsReleases() {
-			ahead = others.nearest(isRelease)
-		}
-		if ahead == nil && int(st.clause) <= o.Failed && st.isShared() {
-			ahead = others.nearest(st.isUnsettledRival)
-		}
-		if p.sleepsOn(ahead) {
+		if int(st.clause) == o.Failed && st.heedsReleases() && p.outwaits(others.nearest(isRelease)) ||
+			int(st.clause) <= o.Failed && st.isShared() && p.sleepsOn(others.nearest(st.isUnsettledRival)) {
 			return Park
 		}
 	}
@@ -323,12 +318,17 @@ func (st *stake) wouldDeprive(others neighbours, but int64) bool {
 
 func isUnsettledTake(st *stake) bool { return st.role == takes && !st.place.isSettled() }
 
-// awaitedAtPools returns a place for which a take or a release must wait before it starts, or nil. A take does so only to save work.
-func (st *stake) awaitedAtPools(others neighbours) *Place {
-	switch {
-	case st.role == takes && st.left < st.amount, st.isShared() && st.place.needsClaims:
+// releaseToFollow returns one that must leave before a basket starts, or nil. At a pool that is empty, that only saves work.
+func (st *stake) releaseToFollow(others neighbours) *Place {
+	if st.role == takes && st.left < st.amount || st.isShared() && st.place.needsClaims {
 		return others.nearest(isRelease)
-	case st.role == releases && !st.inBurst:
+	}
+	return nil
+}
+
+// basketToFollow returns one that must be settled before a release starts, or nil.
+func (st *stake) basketToFollow(others neighbours) *Place {
+	if st.role == releases && !st.inBurst {
 		return others.nearest(func(earlier *stake) bool { return earlier.isShared() && !earlier.place.isSettled() })
 	}
 	return nil

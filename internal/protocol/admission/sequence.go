@@ -50,9 +50,11 @@ type Place struct {
 	relied bool
 	// behind counts the earlier takes from its busiest pool that were unsettled when it started.
 	behind uint64
-	// sleepers are waiting for it to change. It can be among those of the place that is ahead, and of no other.
-	sleepers []*Place
-	ahead    *Place
+	// isClear is set once no earlier command conflicts with it, or is too far ahead. That cannot change.
+	isClear bool
+	// sleepers are waiting for it to change, and heirs for it to leave. ahead is the last place of which it was a sleeper.
+	sleepers, heirs []*Place
+	ahead           *Place
 }
 
 type phase uint8
@@ -112,10 +114,10 @@ func (s *Sequence) add(p *Place, slot uint16, st stake) {
 		p.lanes = append(p.lanes, l)
 	}
 	if n >= mostStakes && l.stakes[n-mostStakes].place == p {
-		l.stakes[n-1] = stake{place: p, role: needsSlot}
+		l.stakes[n-1] = stake{place: p, number: p.number, role: needsSlot}
 		return
 	}
-	if st.place = p; st.role == takes {
+	if st.place, st.number = p, p.number; st.role == takes {
 		st.left = l.leftOf(st.key)
 	}
 	l.stakes = append(l.stakes, st)
@@ -123,7 +125,7 @@ func (s *Sequence) add(p *Place, slot uint16, st stake) {
 
 // find returns the bounds of a place's stakes.
 func (l *lane) find(p *Place) (from, to int) {
-	from, found := slices.BinarySearchFunc(l.stakes, p.number, func(st stake, n uint64) int { return cmp.Compare(st.place.number, n) })
+	from, found := slices.BinarySearchFunc(l.stakes, p.number, func(st stake, n uint64) int { return cmp.Compare(st.number, n) })
 	invariant.Check(found, "a place has a stake in each of its lanes")
 	for to = from; to < len(l.stakes) && l.stakes[to].place == p; {
 		to++
@@ -163,15 +165,43 @@ func (n neighbours) nearest(matches func(*stake) bool) *Place {
 // only queue at its leader, where their time runs, and every change here would have to look at them all.
 const mostAhead = 384
 
-// obstacle returns an earlier place that keeps a command from starting, or nil.
-func (p *Place) obstacle() *Place {
+// mustLeave returns an earlier place that must leave before a command starts, or nil.
+func (p *Place) mustLeave() *Place {
+	if ahead := p.conflict(); ahead != nil {
+		return ahead
+	}
+	for st, others := range p.stakes {
+		if ahead := st.releaseToFollow(others); ahead != nil {
+			return ahead
+		}
+	}
+	return nil
+}
+
+func (p *Place) conflict() *Place {
+	if p.isClear {
+		return nil
+	}
 	for _, l := range p.lanes {
 		if from, _ := l.find(p); from > mostAhead && p.spans {
 			return l.stakes[from-mostAhead-1].place
 		}
 	}
 	for st, others := range p.stakes {
-		if ahead := cmp.Or(others.nearest(st.conflictsWith), st.awaitedAtPools(others)); ahead != nil {
+		for i := len(others.earlier) - 1; i >= 0; i-- {
+			if earlier := &others.earlier[i]; st.mayConflictWith(earlier) && st.conflictsWith(earlier) {
+				return earlier.place
+			}
+		}
+	}
+	p.isClear = true
+	return nil
+}
+
+// mustSettle returns an earlier place that must be settled before a command starts, or nil.
+func (p *Place) mustSettle() *Place {
+	for st, others := range p.stakes {
+		if ahead := st.basketToFollow(others); ahead != nil {
 			return ahead
 		}
 	}
@@ -179,11 +209,11 @@ func (p *Place) obstacle() *Place {
 }
 
 // MayStart reports whether a command of one slot may be sent, or be sent again.
-func (p *Place) MayStart() bool { return p.obstacle() == nil }
+func (p *Place) MayStart() bool { return p.mustLeave() == nil && p.mustSettle() == nil }
 
 // Start reports that of any command. If not, the command is woken later.
 func (p *Place) Start() (starts bool, _ Wakes) {
-	if p.sleepsOn(p.obstacle()) {
+	if p.outwaits(p.mustLeave()) || p.sleepsOn(p.mustSettle()) {
 		return false, nil
 	}
 	for st, others := range p.stakes {
@@ -215,6 +245,13 @@ func (p *Place) Behind() uint64 { return p.behind }
 
 func (l *lane) park(p *Place) { l.parked = append(l.parked, p) }
 
+func (p *Place) outwaits(ahead *Place) bool {
+	if ahead != nil {
+		ahead.heirs = append(ahead.heirs, p)
+	}
+	return ahead != nil
+}
+
 func (p *Place) sleepsOn(ahead *Place) bool {
 	if p.ahead = ahead; ahead != nil {
 		ahead.sleepers = append(ahead.sleepers, p)
@@ -236,7 +273,7 @@ func (p *Place) rouse(wakes Wakes) Wakes {
 
 // IsAwaited reports whether a later command is waiting for this one.
 func (p *Place) IsAwaited() bool {
-	return len(p.sleepers) > 0 || slices.ContainsFunc(p.lanes, func(l *lane) bool { return len(l.parked) > 0 })
+	return len(p.sleepers)+len(p.heirs) > 0 || slices.ContainsFunc(p.lanes, func(l *lane) bool { return len(l.parked) > 0 })
 }
 
 func (p *Place) changed() (wakes Wakes) {
@@ -254,8 +291,8 @@ func (s *Sequence) Leave(p *Place, answered mono.Time) Wakes {
 	for st, others := range p.stakes {
 		st.tellOfRelease(others)
 	}
+	p.sleepers, p.heirs, p.ahead = append(p.sleepers, p.heirs...), nil, nil
 	wakes := p.changed()
-	p.ahead = nil
 	for _, l := range p.lanes {
 		from, to := l.find(p)
 		l.answered = max(l.answered, answered)

@@ -12,7 +12,9 @@ import (
 // stake is what a command of a Sequence has to do with one key.
 type stake struct {
 	place *Place
-	key   uint64
+	// number is that of its place.
+	number uint64
+	key    uint64
 	// terms is the same for two checks that must have one outcome, and for two takes that may be made in either order.
 	terms uint64
 	// amount is that of a take. left is what its pool has last been seen to have.
@@ -90,6 +92,11 @@ func termsOf(l basket.Limit) uint64 {
 		return uint64(l.Capacity) | 1<<62
 	}
 	return uint64(l.Capacity)
+}
+
+// mayConflictWith is quick, and false for most.
+func (st *stake) mayConflictWith(earlier *stake) bool {
+	return st.key == earlier.key || st.role >= releases || earlier.role >= releases
 }
 
 // conflictsWith reports whether a command must not start until an earlier one has left.

@@ -9,12 +9,17 @@ type Usher interface {
 	Admit(o basket.Outlook, answer func(yes bool)) (parks bool)
 	// HeldUp is told that the request has had to wait for another.
 	HeldUp()
+	// Opens is told that an attempt begins.
+	Opens()
 }
 
 // usher sends the steps that an Outlook holds, if and when they are admitted.
 func (d *conductor) usher(u Usher, o basket.Outlook, held []*stepCall) (parks bool) {
 	if o.HeldUp {
 		u.HeldUp()
+	}
+	if o.Opens {
+		u.Opens()
 	}
 	return len(held) > 0 && u.Admit(o, func(yes bool) {
 		b := batch{client: d.client, now: d.client.now()}

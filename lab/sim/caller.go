@@ -283,6 +283,9 @@ func (co *coordination) holdBack(steps []basket.Step) []basket.Step {
 	if o.HeldUp {
 		co.usher.HeldUp()
 	}
+	if o.Opens {
+		co.usher.Opens()
+	}
 	answer := func(yes bool) {
 		if yes {
 			co.takeAll(held)

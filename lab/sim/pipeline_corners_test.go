@@ -112,6 +112,23 @@ func TestTheEndOfADeepPipelineOnOnePoolWaitsToStart(t *testing.T) {
 	t.Error("it overlaps none")
 }
 
+func TestABasketWhoseCommitWasTurnedDownKeepsItsClaimToTheUnits(t *testing.T) {
+	p := new(scriptedSequence).takers(t, 2)
+	p[0].expect(t, admission.Send, basket.Committing, 0)
+	p[0].Reopen()
+	p[1].expect(t, admission.Restart, basket.Committing, 0)
+	p[0].expect(t, admission.Send, basket.Marking, 0)
+}
+
+func TestARefusalIsCheckedAgainAfterAReleaseThatFoundItsClaimGone(t *testing.T) {
+	s := new(scriptedSequence)
+	release, take := s.joining(t, "CAS.DO release IFVER {p}old 7 DEL {p}old"), s.takers(t, 1)[0]
+	take.expect(t, admission.Park, basket.Refusing, basket.TooFew)
+	release.expect(t, admission.Send, basket.Refusing, 0)
+	s.Leave(release.Place, 0)
+	take.expect(t, admission.Restart, basket.Refusing, basket.TooFew)
+}
+
 func TestReleasesGoInABurstOnlyAmongACrowdOfTakes(t *testing.T) {
 	for _, takes := range []int{admission.Crowd, admission.Crowd + 1} {
 		s := new(scriptedSequence)

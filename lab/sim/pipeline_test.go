@@ -194,6 +194,9 @@ func (o *pipedOrder) Admit(outlook basket.Outlook, answer func(bool)) bool {
 	return o.answer != nil
 }
 
+// Opens implements client.Usher.
+func (o *pipedOrder) Opens() { o.place.Reopen() }
+
 // HeldUp implements client.Usher.
 func (o *pipedOrder) HeldUp() { o.place.Yield().Run() }
 

@@ -60,6 +60,13 @@ func (p *Place) Yield() Wakes {
 	return wakes
 }
 
+// Reopen is for a basket that begins another attempt by itself. If its commit has been turned down, it needs its units again.
+func (p *Place) Reopen() {
+	if p.phase == committing {
+		p.phase = running
+	}
+}
+
 // Ask comes before each round of a basket's steps that write. After a Wait or a Park it is repeated with the same Outlook.
 func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 	// A change of leader may have turned its decision down.
@@ -229,13 +236,13 @@ func isRelease(st *stake) bool { return st.role == releases }
 // heedsReleases includes a delete, which fails for a pool that has claims.
 func (st *stake) heedsReleases() bool { return st.role == takes || st.role == releases }
 
-// tellOfRelease is for a stake that is leaving.
+// tellOfRelease is for a stake that is leaving. A release that was refused may have found its claim gone already.
 func (st *stake) tellOfRelease(others neighbours) {
-	for i := 0; st.role == releases && st.place.phase != refusing && i < len(others.later); i++ {
+	for i := 0; st.role == releases && i < len(others.later); i++ {
 		later := &others.later[i]
-		if later.place.sawRelease = true; later.heedsReleases() {
-			// How much it has given back is a guess, which the first check corrects.
-			later.mayPass, later.left = true, max(later.left, later.left+later.amount)
+		later.mayPass, later.place.sawRelease = later.mayPass || later.heedsReleases(), true
+		if st.place.phase != refusing {
+			later.left = max(later.left, later.left+later.amount) // That is a guess, which the first check corrects.
 		}
 	}
 }

@@ -102,6 +102,13 @@ func (s *span) ask(isRepeat bool) (parks bool) {
 	return false
 }
 
+// Opens implements client.Usher.
+func (s *span) Opens() {
+	s.caller.mu.Lock()
+	defer s.caller.mu.Unlock()
+	s.place.Reopen()
+}
+
 // HeldUp implements client.Usher.
 func (s *span) HeldUp() {
 	s.caller.mu.Lock()

@@ -15,6 +15,8 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [no-watch](no-watch.md) | why `WATCH` is always refused |
 | [heartbeats-dated-by-arrival](heartbeats-dated-by-arrival.md) | why four seeds made holds late, and when a heartbeat may set a follower's clock |
 | [crowds-of-subscribers](crowds-of-subscribers.md) | admitting 2,000 subscribers to one watch; who pays for a new one |
+| [only-conflicts-wait](only-conflicts-wait.md) | one connection's baskets overlap, and get the results of the order sent; releases in bursts; why R67 stays |
+| [a-cheaper-fence](a-cheaper-fence.md) | the fence in shards, and why hang-ups are still asked for one by one |
 | [waiting-at-the-leader](waiting-at-the-leader.md) | coordinators that wait without polling, and "too few" at a pool whose units keep coming back |
 | [tickets-and-positions](tickets-and-positions.md) | baskets without reservations, stored aborts or placing; which version a key gets; what a refusal needs |
 | [remnants](remnants.md) | no verdict tears a basket, at no further write |

@@ -17,6 +17,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [crowds-of-subscribers](crowds-of-subscribers.md) | admitting 2,000 subscribers to one watch; who pays for a new one |
 | [only-conflicts-wait](only-conflicts-wait.md) | one connection's baskets overlap, and get the results of the order sent; releases in bursts; why R67 stays |
 | [a-cheaper-fence](a-cheaper-fence.md) | the fence in shards, and why hang-ups are still asked for one by one |
+| [fewer-writes-for-a-basket](fewer-writes-for-a-basket.md) | the home's part in the decision, cheaper refusals, and why a basket still costs so much |
 | [waiting-at-the-leader](waiting-at-the-leader.md) | coordinators that wait without polling, and "too few" at a pool whose units keep coming back |
 | [tickets-and-positions](tickets-and-positions.md) | baskets without reservations, stored aborts or placing; which version a key gets; what a refusal needs |
 | [remnants](remnants.md) | no verdict tears a basket, at no further write |

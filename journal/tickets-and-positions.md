@@ -82,6 +82,6 @@ Every mark on a key with a date copied the dates of all the others, which copies
 
 [An audit](last-audit.md) saw a progress message dated after a write had ended as `ErrUnknown`, and that write later applied. It was real: a leader with a lease vouched for the present, whatever it had yet to commit. The promise covered only acknowledged writes, but a read would have waited. Progress now stays before the first uncommitted write.
 
-## What comes next
+## What came next
 
-A ticket can lock more keys than one, and stays until its write is committed, which is what committing the home's own part with the decision needs. A settlement names all that an apply needs, so it can ride on another write, as remnants' deletes do. A request within one ensemble needs no ticket at all.
+[The home's part is now committed with the decision](fewer-writes-for-a-basket.md), and a part reads a position only if its keys or their pools are watched.

@@ -60,7 +60,18 @@ Their discharges are a fifth of a winner's steps. They could ride on the coordin
 
 ## Results
 
-RESULTS
+Five nodes had 16 cores of a quiet machine. These are three runs of each in turn, of release 0.4.0 and of the code with all these changes. That also has frames, tickets in memory and other work on the nodes.
+
+| Median (range) | 0.4.0 | Now |
+|---|--:|--:|
+| Baskets applied a second | 9,360 (9,100–9,800) | 10,420 (10,200–10,450) |
+| The nodes' CPU for each, with its refusals, µs | 1,170 (1,140–1,170) | 1,110 (1,100–1,110) |
+| Applied with a subscriber of all keys; one run of 0.4.0 | 6,370 | 8,570 (7,970–8,650) |
+| A quiet basket's p50, ms | 4.7 (4.5–5.1) | 3.8 (3.7–4.0) |
+| A quiet hold's | 1.6 (1.5–1.7) | 1.4 (1.3–1.4) |
+
+The shop, through a gateway on the same cores with 512 connections, won 2,540 (2,520–2,560) of 4,000 orders a second, with a p99 of 64 ms (39–82). It was overloaded at 6,000, and won about 3,000.
+In those runs an order that waited at a leader kept its place in the gateway's window, which has been put right since.
 
 ## What limits it
 

@@ -67,5 +67,6 @@ Both were overloaded at 7,000 a second, and won about 3,000 and 3,150.
 
 ## What is left
 
+- A sweep is put off for only 40 ms, since an expiry must wake a subscriber within 100 ms. In a watched ensemble whose takes need longer than that, holds that end all the time still make losers wait.
 - The horizon is not held against anybody else, such as a read of a key that is due in the pool's ensemble, and a script's release is not put off. A steady stream of those still makes losers wait.
 - A request whose key another copy has locked, or that needs an overdue mark gone, still asks again after pauses.

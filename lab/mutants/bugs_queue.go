@@ -45,6 +45,8 @@ var queueBugs = []mutant{
 			{"protocol/kv", "p.readAsOf(tx, e, t)", "p.readAsOf(tx, e, asOf(tx, t))"}}},
 	{"queue-lets-sweeps-trickle", "so does the sweep of a watched ensemble",
 		[]edit{{"protocol/ensemble", "q := l.marks.queueOrNil(); q.HasTakers()", "q := l.marks.queueOrNil(); false"}}},
+	{"queue-puts-sweeps-off-for-long", "on slow disks, takers keep subscribers from hearing of an expiry within 100 ms",
+		[]edit{{"protocol/ensemble", "min(q.BurstGap(), longestSweepDelay)", "q.BurstGap()"}}},
 	{"queue-lets-releases-trickle", "releases keep a pool from being surely empty",
 		[]edit{{"protocol/kv", "tx.refills = true", ""}}},
 	{"queue-refuses-by-an-old-clock", "a take is refused because of claims that were due before it began",

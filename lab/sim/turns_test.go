@@ -416,3 +416,33 @@ func TestTwoReadsThatComeAgainKeepAPlaceEach(t *testing.T) {
 		s.require(read(1) == kv.Done, "the second read has used up the turn of the first")
 	})
 }
+
+// An expiry must wake a subscriber within 100 ms.
+func TestTakersPutASweepOffOnlyBrieflyHoweverSlowTheDisks(t *testing.T) {
+	t.Parallel()
+	p := calm(3, 3)
+	p.lease, p.syncTime = time.Second, 40*ms
+	tell(t, p, func(s *story) {
+		s.settle()
+		s.watchRow()
+		for range 100 { // The leader learns how slow its disk is.
+			s.exchange("POOL.SET {b}pool 1")
+		}
+		s.coordinate("CAS.DO d TAKE {b}pool {b}first 1", upToTheDecision)
+		taker := s.newCoordinator("CAS.DO a TAKE {b}pool {b}second 1")
+		steps := taker.Start()
+		for !steps[0].Waits {
+			steps = append(steps[1:], taker.Handle(steps[0], s.answer(steps[0]), 0)...)
+		}
+		s.answer(steps[0])
+		s.utter(kv.Pass{}, wordsOf("SET {b}seat held PX 200"))
+		isStored := func() bool {
+			_, stored := s.leader(0).peer(0).Keys.Get([]byte("{b}seat"))
+			return stored
+		}
+		s.pass(220 * ms)
+		s.require(isStored(), "the story needs a sweep that is put off")
+		s.pass(30 * ms)
+		s.require(!isStored(), "the hold has not been swept 50 ms after its time")
+	})
+}

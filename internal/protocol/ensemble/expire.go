@@ -19,6 +19,8 @@ import (
 // are swept as they expire, which costs no more writes than the reads would have made.
 const (
 	promptFor = time.Minute
+	// longestSweepDelay bounds how long takers put a prompt sweep off, since an expiry must wake a subscriber within 100 ms.
+	longestSweepDelay = 40 * time.Millisecond
 
 	// The work of sweeping is counted in keys deleted. One call of kv.Table.Expired costs searchWork.
 	searchWork = 8
@@ -98,7 +100,7 @@ func (x *expiring) sweepDelay() time.Duration {
 	p := l.peer
 	if p.env.Now < x.promptUntil || l.feed.Wanted() {
 		if q := l.marks.queueOrNil(); q.HasTakers() {
-			return q.BurstGap()
+			return min(q.BurstGap(), longestSweepDelay)
 		}
 		return 0
 	}

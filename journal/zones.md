@@ -45,3 +45,13 @@ the zone hands over to any member inside it. That needs no decision of the root,
 With more than three zones an ensemble may have no peer in the chosen one, so the planner keeps one seat for it.
 
 `--peers-in` is the planner's limit for each zone, given by hand. While a named zone is lost, the others may go up to a minority, and one that has a majority already has no limit.
+
+## On real processes
+
+These are single runs of fifteen nodes and 600 ensembles, on five cores of a shared machine.
+
+- **A zone was killed, with `--heal-after 3s`.** Fourteen seconds later every ensemble had four running peers, and the remaining nodes held 200 to 261, where 240 is even. A further death, and that node's reboot, stopped nothing.
+- **It returned.** After 18 s every node had 200 again, and no answer of the sale had been wrong. But the three cells had become twelve lists of members, so nodes have more neighbours than before. That is the price of not storing the former lists.
+- **With `--leaders-in a`,** and zones 20, 40 and 60 ms apart, a hold from that zone had a p50 of 23 ms and a p99 of 27, against a round trip of 20. Beside other work on the same cores, the p99 was 40 and 54, and once 117 when the disk stalled.
+
+The first of those runs showed a mistake. While the leaders' zone was down, each move chose a new preferred leader outside it, by counts that left out those which stood in. Nodes then led from 0 to 142 ensembles. The preference now stays in the zone.

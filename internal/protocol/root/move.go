@@ -347,7 +347,9 @@ func (m *mover) prefer(e *meta.Ensemble) {
 	order := func(id quorum.NodeID) int {
 		// The incoming peer can take over only after its copy, too late for a retiring leader.
 		late := !e.View.Old.Has(id) && !e.View.New.Has(e.Preferred)
-		return rank(m.dead[id])<<23 + rank(!e.Target.Has(id))<<22 + rank(late)<<21 + rank(!m.InLeadersZone(id))<<20 + m.led[id]
+		// While the leaders' zone is down, its members stay preferred. The elections have spread those that stand in for them.
+		outside := !m.InLeadersZone(id) || !e.Target.Has(id)
+		return rank(outside)<<23 + rank(m.dead[id])<<22 + rank(!e.Target.Has(id))<<21 + rank(late)<<20 + m.led[id]
 	}
 	best := slices.MinFunc(e.View.New, func(a, b quorum.NodeID) int { return order(a) - order(b) })
 	lastStep := e.ID != quorum.Root && e.Target.Same(e.View.New)

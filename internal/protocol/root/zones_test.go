@@ -188,3 +188,19 @@ func TestZoningThatCannotBeMetIsRefused(t *testing.T) {
 	refused(Drain(name(0)), "too few active nodes")
 	refused(Prefer(name(1), 5), "leaders are to be in zone 0")
 }
+
+func TestHealingTheLeadersZoneChoosesNoLeadersOutsideIt(t *testing.T) {
+	m := settledModel(t, 15, 3, 300)
+	m.must(SetZoning(nil, new("2")))
+	m.must(SetHealAfter(time.Second))
+	m.settle()
+	m.kill(m.inZone(2)...)
+	for range time.Minute / tick {
+		m.step()
+		for e := range m.s.Ensembles() {
+			if !m.s.InLeadersZone(e.Preferred) {
+				t.Fatalf("ensemble %d is to be handed over for nothing", e.ID)
+			}
+		}
+	}
+}

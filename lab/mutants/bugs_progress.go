@@ -154,7 +154,7 @@ var progressBugs = []mutant{
 	{"large-write-not-remembered", "a large write cannot be withdrawn if the ensemble was whole when it was made",
 		[]edit{{"protocol/ensemble", "|| writeBytes > smallWriteBytes", ""}}},
 	{"sweep-without-room", "sweeps use up the room that is kept for elections",
-		[]edit{{"protocol/ensemble", "env.AnyFull && !p.quorumBelow(room.None)", "env.AnyFull && !p.quorumBelow(room.None+1)"}}},
+		[]edit{{"protocol/ensemble", "env.AnyFull.Load() && !p.quorumBelow(room.None)", "env.AnyFull.Load() && !p.quorumBelow(room.None+1)"}}},
 	{"lone-peer-piles-up", "a lone peer takes writes for as long as its disk is stalled",
 		[]edit{{"protocol/ensemble", "env.StalledBytes += w.wrote", "_ = w.wrote"}}},
 	{"small-probes", "a probe is smaller than the write that is stuck",

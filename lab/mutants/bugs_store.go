@@ -147,7 +147,7 @@ var storeBugs = []mutant{
 	{"full-node-is-no-heir", "in a full cluster, a node that stops hands nothing over",
 		[]edit{{"protocol/ensemble", "return env.Leaving &&", "return false &&"}}},
 	{"margin-has-no-end", "confirms for which nothing is reserved grow an overfull cluster",
-		[]edit{{"protocol/ensemble", "<= 0 || env.AnyFull && !p.quorumBelow(room.Overfull):", "<= 0:"}}},
+		[]edit{{"protocol/ensemble", "<= 0 || env.AnyFull.Load() && !p.quorumBelow(room.Overfull):", "<= 0:"}}},
 	{"passing-shortage-ends-a-move", "a move is called off for a moment's want of room",
 		[]edit{{"protocol/core", "const passingShortage = 8", "const passingShortage = 0"}}},
 	{"unreserved-confirm-refused", "a hold that was made on a full cluster cannot be confirmed with a longer value",

@@ -321,10 +321,8 @@ func (c *Core) neighboursChanged() {
 	up, _ := env.Leases.Neighbours(env.Now)
 	c.gossip.Meet(up)
 	c.wall.Meet(up)
-	env.AnyFull = env.Health.Room > room.Plenty
-	for _, id := range up {
-		env.AnyFull = env.AnyFull || env.Leases.Neighbour(id).Room > room.Plenty
-	}
+	isFull := func(id quorum.NodeID) bool { return env.Leases.Neighbour(id).Room > room.Plenty }
+	env.AnyFull.Store(env.Health.Room > room.Plenty || slices.ContainsFunc(up, isFull))
 	for _, h := range c.hosted {
 		c.LaneOf(h.id).tickSoon(h)
 	}

@@ -86,7 +86,7 @@ func (b budgeting) admit(tx *kv.Txn) kv.Outcome {
 		}
 	}
 	purpose := room.Replies
-	switch plenty := !env.AnyFull || p.quorumBelow(room.Exhausted); {
+	switch plenty := !env.AnyFull.Load() || p.quorumBelow(room.Exhausted); {
 	case tx.Urgency() >= kv.Restoring:
 		return kv.Done
 	case marked.Bytes > 0 && !env.Budgets.shares[room.Marks].Take(env.Now, &env.Budget, room.Marks, marked):
@@ -152,14 +152,14 @@ func (b budgeting) takeReserve(need room.Need, tx *kv.Txn) bool {
 		paid += table.Frees(&old, &change)
 	}
 	shares := &env.Budgets.shares[room.Reserve]
-	if endsHold && (need.Bytes <= max(paid, briefReply) || !env.AnyFull || p.quorumBelow(room.Overfull)) {
+	if endsHold && (need.Bytes <= max(paid, briefReply) || !env.AnyFull.Load() || p.quorumBelow(room.Overfull)) {
 		return shares.Overdraw(env.Now, &env.Budget, need, need.Bytes <= paid)
 	}
 	if tx.Urgency() == kv.Cancelling {
 		// Confirms overdraw the share in the room that their holds have freed, so that is no reason to refuse a cancel.
 		// A restart forgets the allowance, and then only the node's margin and the bound on debt remain.
 		if closes = true; env.Budgets.cancels.TakeApart(env.Now, env.Budget.Room, need) {
-			return shares.Overdraw(env.Now, &env.Budget, need, !env.AnyFull || p.quorumBelow(room.Overfull))
+			return shares.Overdraw(env.Now, &env.Budget, need, !env.AnyFull.Load() || p.quorumBelow(room.Overfull))
 		}
 	}
 	return closes && shares.Take(env.Now, &env.Budget, room.Reserve, need)

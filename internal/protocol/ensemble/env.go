@@ -124,8 +124,8 @@ type Host struct {
 	MayStandIn bool
 	// Leaving is set once this node has begun to stop.
 	Leaving bool
-	// AnyFull is set if this node or a neighbour has no room to grow.
-	AnyFull bool
+	// AnyFull is set if this node or a neighbour has no room to grow. Reads use it under only their ensemble's lock.
+	AnyFull atomic.Bool
 	// Margin is how much growth this node can take beyond being full, and FullSince is when it last became so.
 	Margin    int64
 	FullSince mono.Time

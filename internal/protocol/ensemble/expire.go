@@ -115,7 +115,7 @@ func (x *expiring) nextSweep() mono.Time {
 		return mono.Never
 	}
 	// A sweep is a delete like any other, and the last of the room is kept for elections.
-	if env.AnyFull && !p.quorumBelow(room.None) {
+	if env.AnyFull.Load() && !p.quorumBelow(room.None) {
 		return mono.Never
 	}
 	const minute = 60_000_000

@@ -37,7 +37,7 @@ func (s *sparing) admitToMargin(changes []table.Entry, bytes int64) kv.Outcome {
 	p, env := s.peer, s.peer.env
 	left := min(env.Headroom+bytes, p.lead.quorumHeadroom()+env.Margin)
 	switch {
-	case env.Headroom+bytes <= 0 || env.AnyFull && !p.quorumBelow(room.Overfull):
+	case env.Headroom+bytes <= 0 || env.AnyFull.Load() && !p.quorumBelow(room.Overfull):
 		return kv.Full
 	case left <= 0 || env.growing > 0 && env.growing+mostGrowth(changes) > left/4:
 		return kv.Overloaded

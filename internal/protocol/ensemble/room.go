@@ -14,7 +14,7 @@ import (
 // hasRoomFor reports whether a quorum has room for a write.
 func (l *leadership) hasRoomFor(changes []table.Entry) bool {
 	p := l.peer
-	return !p.env.AnyFull || p.quorumBelow(p.refusedAt(changes))
+	return !p.env.AnyFull.Load() || p.quorumBelow(p.refusedAt(changes))
 }
 
 // findsRoomFor is hasRoomFor for a client's write. A full cluster still gives keys timers, since that

@@ -98,7 +98,7 @@ func (w *Watchdog) waiting() bool {
 // cutOffFromRoom reports whether this peer, as leader, would have to refuse growth only because it
 // cannot hear some members. Another peer may hear them.
 func (p *Peer) cutOffFromRoom() bool {
-	if !p.env.AnyFull || p.id == quorum.Root || p.quorumBelow(room.Full) {
+	if !p.env.AnyFull.Load() || p.id == quorum.Root || p.quorumBelow(room.Full) {
 		return false
 	}
 	// A member that is not up counts as having room.

@@ -23,11 +23,25 @@ A profile at the peak, on 16 quiet cores, showed how little each could win. It i
 
 ## Results
 
-These are single runs on 32 quiet cores, each version with its own `tutti bench`. They include the asynchronous commits, and the checksum that was later taken back.
+The two versions ran in turn on 32 cores, each with its own `tutti bench`: three times with five nodes, and twice with forty. Other guests took up to 5.6 of the host's
+cores, most of all in the first pair. In the open loops both generators [kept off the disk's core](tail-of-reads.md). "Now" has all of 0.5.0 so far, such as frames and asynchronous commits.
 
-| | 0.4.0 | Then |
-|---|--:|--:|
-| Peak of writes, thousand a second; µs for each | 302; 38.1 | 397; 33.3 |
+| Median (range) | 0.4.0 | Now | Ratio | Aim |
+|---|--:|--:|--:|--:|
+| Peak of writes, thousand a second | 275 (271–276) | 335 (301–346) | 1.22 | 2 |
+| µs for each | 39.4 (39.3–39.8) | 37.5 (36.7–38.2) | 0.95 | 0.5 |
+| Full on-sale: hold p50, ms | 3.8 (3.7–6.1) | 2.8 (2.6–4.0) | 0.73 | |
+| Hold p99, ms | 8.3 (7.9–16.4) | 6.7 (6.0–10.8) | 0.81 | 0.4 |
+| Read p99, ms | 3.6 (3.3–9.5) | 2.5 (2.0–4.8) | 0.69 | 0.3 |
+| A quiet hold's p50, ms | 1.53 (1.46–1.57) | 1.41 (1.41–1.55) | 0.92 | 1 |
+| 40 nodes: hold p99, ms | 22.0, 26.1 | 21.8, 19.2 | 0.85 | 0.5 |
+| 40 nodes: peak of writes, thousand a second | 134, 137 | 180, 179 | 1.32 | 2 |
+| µs for each | 107, 105 | 81, 81 | 0.77 | |
+
+Frames had already raised the peak by 16%, so the changes on this page add only a little to it. On a quieter host, and with the checksum that was later taken back, single runs gave
+372,000 to 397,000 writes at 33 to 35 µs, against 302,000 at 38.1. The hold and read p99s were 4.4 and 1.8 ms there, against 10.6 and 8.3 with 0.4.0's generator on the disk's core.
+
+With both versions running at once on five busy cores, a write under TLS cost 62 µs against 72, and an order 893 against 945. The table's layout has not changed, so a key's memory was not measured again.
 
 ## What each change gained
 
@@ -65,12 +79,16 @@ Connections then only parse. In a second form, the writes and acknowledgements o
 
 | | Lanes | Loops for requests | Loops for all |
 |---|--:|--:|--:|
-| 16 quiet cores: thousand writes a second | 388, 397 | 413 | 409 |
+| 16 quiet cores, with the checksum: thousand writes a second | 388, 397 | 413 | 409 |
 | µs for each | 33.3, 33.3 | 32.1 | 32.7 |
+| Three runs in turn on another host: thousand a second | 301, 346, 335 | 298, 334, 329 | |
+| µs for each | 38.2, 36.7, 37.5 | 38.3, 37.5, 37.6 | |
+| 40 nodes: thousand a second | 180, 179 | 177 | |
+| Their hold p99 at a third of the full load, ms | 21.8, 19.2 | 25.1 | |
 | Four busy cores: µs for each | 45, 45 | 45, 46 | 45, 54 |
 | There, on 512 connections that do not pipeline | 180, 179 | 188, 193 | 165, 175 |
 
-**The loops lost.** They gain a few percent at best, and the trial is not yet right: a read could overtake a queued write of its own chain. Go does not keep a goroutine on one
+**The loops lost.** The gain of the first runs did not repeat, and the trial is not even right: a read could overtake a queued write of its own chain. Go does not keep a goroutine on one
 core, so a loop keeps no cache warm. It only makes steps larger, and a node that is saturated has large steps anyway.
 
 ## Not built
@@ -89,12 +107,14 @@ At a third of the full load, 40 nodes on 16 cores spend their time as follows: 1
 
 | Trial | Gain | Why not kept |
 |---|---|---|
-| `GODEBUG=schedtrace=2000000000`, which happens to keep that thread from being woken | 14% of the CPU of five lightly loaded nodes, and 7% of forty | It rests on an accident of the runtime, and a call that does block then holds a processor for up to 20 ms |
+| `GODEBUG=schedtrace=2000000000`, which happens to keep that thread from being woken | 14% of the CPU of five lightly loaded nodes, and 2 to 7% of forty. **Their hold p99 was 14.2 and 11.9 ms, against 19 to 22,** and their read p99 4.1 and 3.6, against 7 to 9 | It rests on an accident of the runtime, and a call that does block then holds a processor for up to 20 ms |
 | One of Go's processors for each node | 181,000 writes against 195,000 | Before the commits were asynchronous it gained much. Now it does not |
+
+The first is the best lead that is left. A sound way to that gain would take each sync's blocking calls off Go's processors, to a thread like the beacon's.
 
 ## The distance to the roofline
 
-A write is still five times as dear as the prototype's, and eleven times the estimated floor of 3 µs. No function has over 5% of the profile.
+A write is still nearly six times as dear as the prototype's, and twelve times the estimated floor of 3 µs. Prefetches, which wait for memory, are 6% of the profile, and no other line has 1%.
 `BenchmarkWrite`, which has no sockets, disk or clients, already takes more than the prototype's whole cost. That goes on what the prototype lacked: digests
 that are worked out five times, room and credit, old entries for reads, receipts that name a view and a lease, and 4,096 ensembles with over 2 KB of state each.
 

@@ -13,7 +13,7 @@ read p99. On 32 quiet cores, with five nodes on 0 to 15, single runs of 14 s gav
 |---|--:|--:|--:|
 | Load on cores 16 to 31 | 4.9 | 5.9 | 7.8 |
 | The same cluster, load on 16 to 30 | 0.5 | 1.8 | 4.4 |
-| Another host, load on 16 to 31 | 4.2 | 5.4 | 8.1 |
+| An earlier build on another host, load on 16 to 31 | 4.2 | 5.4 | 8.1 |
 | There, with the data in memory | 0.5 | 2.1 | 4.0 |
 
 The last row pointed to the disk, which the generator never uses. The virtual disk has one queue, and `/proc/interrupts` shows all its interrupts on core 31.

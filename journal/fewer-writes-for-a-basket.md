@@ -70,6 +70,8 @@ Five nodes had 16 cores of a quiet machine. These are three runs of each in turn
 | A quiet basket's p50, ms | 4.7 (4.5–5.1) | 3.8 (3.7–4.0) |
 | A quiet hold's | 1.6 (1.5–1.7) | 1.4 (1.3–1.4) |
 
+What each change gains by itself is known only as the counts above. We built each switched off, and ran them in turn on the busy machine, but one binary varied by up to six times there, which hid any difference.
+
 The shop, through a gateway on the same cores with 512 connections, won 2,540 (2,520–2,560) of 4,000 orders a second, with a p99 of 64 ms (39–82). It was overloaded at 6,000, and won about 3,000.
 In those runs an order that waited at a leader kept its place in the gateway's window, which has been put right since.
 

@@ -17,7 +17,7 @@ A command takes the locks of all its slots, in order. The race detector found on
 
 ## Results
 
-Three runs in turn on a quiet machine, with five nodes and the gateway on five cores. The later commit has other changes too, but none to the nodes' path for these loads that we know of.
+Three runs in turn on a quiet machine, with five nodes and the gateway on five cores. The later commit also shortens the rounds that stop all of a node's lanes, so the gateway's own CPU is the figure to go by.
 
 ```sh
 go run -C bench . -server-cpus 0-4 -load-cpus 5-31 -systems tutti-gateway -duration 5s peak-writes peak-mix

@@ -25,8 +25,6 @@ type Sequence struct {
 type lane struct {
 	slot   uint16
 	stakes []stake
-	// answered is when the cluster last answered one of their commands.
-	answered mono.Time
 	// parked are waiting for any change among the takes, since the units that they would find are for earlier ones.
 	parked []*Place
 }
@@ -234,8 +232,8 @@ func (p *Place) Start() (starts bool, _ Wakes) {
 // Answered returns from when the time of a command that has waited starts afresh, or zero. Time that it spends behind
 // commands which are being served is not held against it.
 func (p *Place) Answered() (latest mono.Time) {
-	for _, l := range p.lanes {
-		latest = max(latest, l.answered)
+	for st := range p.stakes {
+		latest = max(latest, st.answered)
 	}
 	return latest
 }
@@ -295,7 +293,9 @@ func (s *Sequence) Leave(p *Place, answered mono.Time) Wakes {
 	wakes := p.changed()
 	for _, l := range p.lanes {
 		from, to := l.find(p)
-		l.answered = max(l.answered, answered)
+		for i := to; i < len(l.stakes); i++ {
+			l.stakes[i].answered = max(l.stakes[i].answered, answered)
+		}
 		if l.stakes = slices.Delete(l.stakes, from, to); len(l.stakes) == 0 {
 			delete(s.lanes, l.slot)
 		}

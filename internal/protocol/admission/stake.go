@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 )
@@ -21,6 +22,8 @@ type stake struct {
 	amount, left int64
 	// least is the least that an earlier take has left there, of those that have been let commit since this one started.
 	least int64
+	// answered is when the cluster last answered an earlier command of its slot.
+	answered mono.Time
 	// clause counts from 1, and is zero for any other key.
 	clause int32
 	role   role

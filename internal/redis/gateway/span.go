@@ -176,9 +176,21 @@ func (s *span) ended() {
 		s.room = size + size/8
 		s.recall()
 		s.caller.detours.reserve(f, valueCopies*s.room, s.roomMade)
+	case lastingError(err) == nil && !errors.Is(err, client.ErrBusy) && s.hasGainedTime():
+		s.recall()
+		s.start()
 	default:
 		s.fail(cmp.Or(lastingError(err), s.hindrance(time.Now()), neverSent(f.Ticket, err)))
 	}
+}
+
+// hasGainedTime reports whether its call has run beside earlier commands of its slots, which were being served.
+func (s *span) hasGainedTime() bool {
+	c := s.caller
+	c.mu.Lock()
+	answered := c.gateway.pauses.timeOf(s.place.Answered())
+	c.mu.Unlock()
+	return answered.After(s.started) && !s.isPartlyDown(patience) && s.hindrance(time.Now()) == nil
 }
 
 // recall is for a call that has had no effect, and is to be made again.

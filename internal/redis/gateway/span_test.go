@@ -135,6 +135,21 @@ func TestTheEarliestBasketsGetAPoolsLastUnits(t *testing.T) {
 	c.expect(append(slices.Repeat([]string{"[1 ..."}, units), slices.Repeat([]string{"[0 2]"}, baskets-units)...)...)
 }
 
+func TestABasketLosesNoTimeWhileEarlierOnesOfItsPoolAreServed(t *testing.T) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	var firstOpens, secondOpens atomic.Int64
+	c := call(t, gatewayTo(t, choosy{newTestNode(l), kv.Undecided, func(r *kv.Request) bool {
+		now := time.Now().UnixNano()
+		return r.Slot == slot.Of("a") && now < firstOpens.Load() || r.Slot == slot.Of("b") && now < secondOpens.Load()
+	}}, l))
+	c.script("POOL.SET {show}pool 9 => OK")
+	firstOpens.Store(time.Now().Add(answerWithin / 2).UnixNano())
+	secondOpens.Store(time.Now().Add(answerWithin * 11 / 10).UnixNano())
+	c.send("CAS.DO first SET a held TAKE {show}pool {show}1 1", "CAS.DO second SET b held TAKE {show}pool {show}2 1")
+	c.expect("[1 ...", "[1 ...")
+}
+
 func TestARequestThatNeedsADeadSlotFailsNoLaterOneInSoundSlots(t *testing.T) {
 	for name, first := range map[string][]string{"it has started": nil, "it waits for its turn": {"GET b"}} {
 		t.Run(name, func(t *testing.T) {

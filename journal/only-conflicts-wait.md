@@ -52,6 +52,7 @@ Bursts are the one departure from the order sent: a take may get what a later re
 | An independent test | A pool that a take has made ends with its last claim, and checks and deletes of it changed places with that release. We had known, and thought it too rare. A vote now says when a basket relies on such a pool. |
 | | A basket gave up over a check from before a release. Another kept its refusal though an earlier release had found its claim ended. |
 | | Releases in a burst got no time for the takes that had been served before them. |
+| The race detector's slowness | Nor did a basket that was already running beside those. |
 
 ## Results
 
@@ -70,7 +71,10 @@ go run -C bench ./shop -tutti /path/to/tutti -clients rueidis,ioredis -rates 240
 ioredis was within a few percent in its rate, and its p99 after the sell-out was 48 to 55 ms. About 1,510 is all that can win at that rate.
 
 **The aim of 10,000 a second was missed.** With 8,000 offered, rueidis and ioredis both won about 3,070 a second, and fell behind even before the sell-out. We blamed the connection's window, which had room for 250 orders. With room for 1,200 they won 3,107 (3,072–3,117), against 3,048 (3,040–3,108), so that was a wrong guess.
-The larger window also let a thousand takes queue at one leader, where most ran out of time, so only some 200 orders of one slot now overlap. The Go client, offered 16,000, did no better.
+The larger window also let a thousand takes queue at one leader, where most ran out of time, so only some 200 orders of one slot now overlap.
+
+With [the client's new window](../docs/clients.md#overload), rueidis won 2,399 a second (2,334–2,410) of 5,000 offered, and 2,881 of 8,000 with no watcher. The Go client won 3,563 (3,455–3,644) of 8,000. All had a p99 of seconds after the sell-out, while each node used only half of its three cores.
+So most of the limit is not the connection's order. We have not found it. One suspect for the rest is that a pool's last units count twice while their takers mark, so that half of each round's winners give way and begin again.
 
 ## What is left
 

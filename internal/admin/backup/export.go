@@ -22,11 +22,12 @@ const exportFormat = 1
 type Line struct {
 	Type string `json:"type"`
 
-	Format  int       `json:"format,omitzero"`
-	Cluster string    `json:"cluster,omitzero"`
-	At      time.Time `json:"at,omitzero"`
-	Prefix  *string   `json:"prefix,omitzero"`
-	Keys    *int      `json:"keys,omitzero"`
+	Format       int       `json:"format,omitzero"`
+	Cluster      string    `json:"cluster,omitzero"`
+	At           time.Time `json:"at,omitzero"`
+	Prefix       *string   `json:"prefix,omitzero"`
+	PrefixBase64 []byte    `json:"prefix_base64,omitzero"`
+	Keys         *int      `json:"keys,omitzero"`
 
 	Key         *string `json:"key,omitzero"`
 	KeyBase64   []byte  `json:"key_base64,omitzero"`
@@ -37,10 +38,8 @@ type Line struct {
 
 	Amount   int64  `json:"amount,omitzero"`
 	Capacity *int64 `json:"capacity,omitzero"`
-	// EndsWithClaims is set for a pool that a take has made.
-	EndsWithClaims bool `json:"ends_with_claims,omitzero"`
-	Guarded        bool `json:"guarded,omitzero"`
-	Reserve        int  `json:"reserve,omitzero"`
+	Guarded  bool   `json:"guarded,omitzero"`
+	Reserve  int    `json:"reserve,omitzero"`
 	// Left is the microseconds that a duration had to go, and Expires is a date in microseconds since 1970. Some dates have no form in RFC 3339.
 	Left    int64 `json:"left_us,omitzero"`
 	Expires int64 `json:"expires_us,omitzero"`
@@ -52,7 +51,9 @@ func (b *Backup) Export(ctx context.Context, w io.Writer, prefix string, progres
 	out := bufio.NewWriter(w) // It keeps the first error, for Flush.
 	lines := json.NewEncoder(out)
 	lines.SetEscapeHTML(false)
-	err = lines.Encode(Line{Type: "export", Format: exportFormat, Cluster: b.Cluster, At: b.Started.UTC(), Prefix: &prefix})
+	first := Line{Type: "export", Format: exportFormat, Cluster: b.Cluster, At: b.Started.UTC()}
+	first.Prefix, first.PrefixBase64 = textOr([]byte(prefix))
+	err = lines.Encode(first)
 	left := b.Total().Keys
 	for file := 0; file < len(b.Files) && err == nil; file++ {
 		var writing error
@@ -70,21 +71,27 @@ func (b *Backup) Export(ctx context.Context, w io.Writer, prefix string, progres
 
 // visitPrefix reads a file a second time if it has pools to export. A pool and its claims share a slot, and so a file.
 func (b *Backup) visitPrefix(ctx context.Context, file int, prefix []byte, visit func(table.Entry)) error {
+	each := func(do func(e table.Entry, pool []byte)) error {
+		return b.reread(ctx, file, func(e table.Entry) {
+			if e, restored := e.Settled(b.isCommitted); restored && e.Kind != table.Saved && !table.IsReserved(e.Key) && !isMadeByATake(e) {
+				do(e, poolOf(e))
+			}
+		})
+	}
 	pools := map[string]bool{}
-	err := b.reread(ctx, file, func(e table.Entry) {
-		switch e, restored := e.Settled(b.isCommitted); {
-		case !restored || e.Kind == table.Saved || table.IsReserved(e.Key) || !bytes.HasPrefix(e.Key, prefix):
-		case poolOf(e) != nil:
-			pools[string(poolOf(e))] = true
-		default:
+	err := each(func(e table.Entry, pool []byte) {
+		switch has := bytes.HasPrefix(e.Key, prefix); {
+		case pool != nil && (has || bytes.HasPrefix(pool, prefix)):
+			pools[string(pool)] = true
+		case has:
 			visit(e)
 		}
 	})
 	if err != nil || len(pools) == 0 {
 		return err
 	}
-	return b.reread(ctx, file, func(e table.Entry) {
-		if e, restored := e.Settled(b.isCommitted); restored && poolOf(e) != nil && pools[string(poolOf(e))] {
+	return each(func(e table.Entry, pool []byte) {
+		if pool != nil && pools[string(pool)] {
 			visit(e)
 		}
 	})
@@ -98,12 +105,21 @@ func poolOf(e table.Entry) []byte {
 	return table.ReadClaim(e).Pool
 }
 
+// isMadeByATake reports whether an entry is a pool that its claims will make again.
+func isMadeByATake(e table.Entry) bool {
+	if !e.IsPool() {
+		return false
+	}
+	_, lasting := kv.CapacityOf(e)
+	return !lasting
+}
+
 func lineOf(e table.Entry) (l Line) {
 	l.Key, l.KeyBase64 = textOr(e.Key)
 	switch claim := table.ReadClaim(e); {
 	case e.IsPool():
-		capacity, lasting := kv.CapacityOf(e)
-		l.Type, l.Capacity, l.EndsWithClaims = "pool", &capacity, !lasting
+		capacity, _ := kv.CapacityOf(e)
+		l.Type, l.Capacity = "pool", &capacity
 		return l
 	case e.Form() == table.ClaimForm:
 		l.Type, l.Amount, l.Capacity = "claim", claim.Amount, &claim.Capacity

@@ -16,6 +16,6 @@ A hash deals the slots, so a peer that moves counts as one of the mean size. One
 
 **The bound is 90%,** so that holds go on. A full fleet could then never replace a machine one for one, so there the bound is the fleet's mean, and 2%. In the review's case, healing now stops at 89 to 90%, and none of 200 holds is refused.
 
-**A wrong guess.** We first refused a restore that exceeded the limit at all. A test showed that a full cluster's own backup is estimated at a fifth more than that, so a restore is refused only where a node would be overfull.
+**A wrong guess.** We first refused a restore that exceeded the limit at all. A test showed that a full cluster's own backup is estimated at a fifth more than that, so a restore is refused only where a node would be overfull. An independent test then had one refused that fitted, since we took large values for small ones of the mean size. The estimate is now a true lower bound, so a backup of small seats must be about two fifths too large to be refused.
 
 **S89.** A machine that replaced one that was lost during its removal inherited the removal, held nothing, and was removed at once, even if too few nodes remained. It now takes the lost one's peers while that is so, as the old machine would have kept them, and leaves when another joins.

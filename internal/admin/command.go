@@ -53,7 +53,7 @@ type InitRequest struct {
 	// comes from the founders' clocks.
 	LeastGeneration uint32 `json:"least_generation,omitzero"`
 	Restoring       uint64 `json:"restoring,string,omitzero"`
-	// Needs is about how much memory one copy of a backup's keys takes.
+	// Needs is the least memory one copy of a backup's keys takes.
 	Needs int64 `json:"needs,omitzero"`
 	// LeastVersion is that of the cluster that a backup was taken from.
 	LeastVersion compat.Version `json:"least_version,omitzero"`

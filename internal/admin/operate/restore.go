@@ -33,7 +33,7 @@ func (o RestoreOptions) request(b *backup.Backup) admin.InitRequest {
 	req.Ensembles, req.Peers = cmp.Or(req.Ensembles, b.Ensembles), cmp.Or(req.Peers, b.Peers)
 	req.LeastGeneration, req.Restoring = b.LeastGeneration(), b.ID()
 	for _, f := range b.Files {
-		req.Needs += int64(table.NeedsOfMany(f.Keys, f.Bytes))
+		req.Needs += int64(table.LeastNeeds(f.Keys, f.Bytes))
 	}
 	if saved := b.Settings; saved != nil {
 		req.LeastVersion = saved.Version

@@ -52,10 +52,14 @@ func (h *hosted) mayHandOverAt(heir quorum.NodeID) mono.Time {
 }
 
 func (s *steward) due() mono.Time {
-	if len(s.queue) > 0 {
-		return min(s.lookAt, s.turnAt)
+	due := s.lookAt
+	if due >= s.measuredAt.Add(placement.GaugeWindow) {
+		due = mono.Never // A window can end with the next round of heartbeats.
 	}
-	return s.lookAt
+	if len(s.queue) > 0 {
+		due = min(due, s.turnAt)
+	}
+	return due
 }
 
 // lookSoon is for news that may give a leader a rightful heir.

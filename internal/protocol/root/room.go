@@ -118,7 +118,7 @@ func CheckRestore(genesis meta.Delta, bytes int64, overfills func(needed, limit 
 	}
 	for _, n := range s.Nodes() {
 		if needs := float64(bytes) * float64(held[n.ID]) / float64(s.Cluster.Ensembles); n.Room.Limit > 0 && overfills(int64(needs), n.Room.Limit) {
-			return fmt.Errorf("no cluster was created, because the backup does not fit: node %s would need about %s, and its --memory-limit is %s; raise that, or start more nodes",
+			return fmt.Errorf("no cluster was created, because the backup does not fit: node %s would need at least %s, and its --memory-limit is %s; raise that, or start more nodes",
 				n.Name, size(needs), size(float64(n.Room.Limit)))
 		}
 	}

@@ -16,8 +16,9 @@ func (t *Table) Needs() int {
 	return t.needs + min(t.keys, 1)*spareOfOnePage
 }
 
-// NeedsOfMany returns about what Needs comes to for so many keys of one size, given the bytes in them and their values together.
-func NeedsOfMany(keys, bytes int) int { return keys * needsOf(0, bytes/max(keys, 1)) }
+// LeastNeeds returns the least that Needs comes to for so many keys, given the bytes in them and their values together.
+// It allows for no spare room, since large values have none.
+func LeastNeeds(keys, bytes int) int { return keys*needsOf(0, 0) + bytes }
 
 func needsOf(keyBytes, valueBytes int) int {
 	// perKey is for its numbers, its slot and its share of a page.

@@ -127,9 +127,15 @@ func (p *planner) shareOut(zones int) {
 			zoneSeats[h.zone] += h.load
 		}
 	}
-	for _, h := range p.open {
+	// What a small host has no room for is left to the rest of its zone.
+	for _, h := range slices.SortedStableFunc(slices.Values(p.open), func(a, b *host) int { return a.most - b.most }) {
 		free := max(0, h.zoneLimit*p.ensembles-zoneSeats[h.zone])
-		h.share = min(float64(min(p.ensembles, h.most)), float64(free)/float64(zoneHosts[h.zone]))
+		h.share = min(float64(p.ensembles), float64(free)/float64(zoneHosts[h.zone]))
+		if float64(h.most) < h.share {
+			h.share = float64(h.most)
+			zoneSeats[h.zone] += h.most
+			zoneHosts[h.zone]--
+		}
 	}
 	slack := peerSlack
 	if len(p.open) <= smallFleet {

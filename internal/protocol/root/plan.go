@@ -313,6 +313,8 @@ type fixer struct {
 	repairable, unbalanced, leaderLeaving bool
 	// missed has the nodes that were to get peers by a rebalance or from a lost node, and may yet take them.
 	missed quorum.List
+	// heirsRoom has how many more peers an heir can take, if it is smaller than the node that it replaces.
+	heirsRoom map[quorum.NodeID]int
 	// absentHeirs is like heirs, for those that a fault keeps from taking peers.
 	absentHeirs map[quorum.NodeID]quorum.NodeID
 	// rezoned has the lost nodes whose names have passed to nodes in other zones, where their peers may not fit.
@@ -349,6 +351,7 @@ func newFixer(s *meta.State, h *health) *fixer {
 	for _, heir := range fix.heirs {
 		delete(fix.unfit, heir)
 	}
+	fix.heirsRoom = roomOfSmallerHeirs(s, fix.heirs)
 	return fix
 }
 
@@ -366,6 +369,11 @@ func standsIn(s *meta.State, heir *meta.Node) bool {
 func (fix *fixer) inherit(list quorum.List) quorum.List {
 	for i, id := range list {
 		if heir, ok := fix.heirs[id]; ok && !list.Has(heir) {
+			if room, limited := fix.heirsRoom[heir]; limited && room <= 0 {
+				continue
+			} else if limited {
+				fix.heirsRoom[heir]--
+			}
 			list = slices.Clone(list)
 			list[i] = heir
 		}

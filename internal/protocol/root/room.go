@@ -55,6 +55,19 @@ func (r rooms) of(n *meta.Node) *int {
 	return new(max(0, r.held[n.ID]+int((r.fill*float64(n.Room.Limit)-r.used(n))/r.perPeer)))
 }
 
+// roomOfSmallerHeirs returns how many more peers they can be given. An heir of the same size holds whatever the lost node did.
+func roomOfSmallerHeirs(s *meta.State, heirs map[quorum.NodeID]quorum.NodeID) map[quorum.NodeID]int {
+	spare := map[quorum.NodeID]int{}
+	for lost, id := range heirs {
+		if heir := s.Node(id); float64(heir.Room.Limit) < plannedFill*float64(s.Node(lost).Room.Limit) {
+			if room := roomsOf(s).of(heir); room != nil {
+				spare[id] = *room - len(slices.DeleteFunc(destinations(s), func(list quorum.List) bool { return !list.Has(id) }))
+			}
+		}
+	}
+	return spare
+}
+
 // lacksRoom fails, with the figures, if a plan would leave more undone than it would with room for anything.
 func lacksRoom(s *meta.State, f placement.Fleet, plan func(placement.Fleet, []quorum.List) []quorum.List, undone func(quorum.List) int) error {
 	r := roomsOf(s)

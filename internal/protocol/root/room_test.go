@@ -112,3 +112,27 @@ func TestTheReplacementOfANodeThatIsLostDuringItsRemovalStaysWhileItIsNeeded(t *
 		t.Fatalf("with nodes enough, it is %v", m.node(0).State)
 	}
 }
+
+func TestASmallerReplacementInheritsOnlyWhatFits(t *testing.T) {
+	m := settledModel(t, 9, 3, 90)
+	m.reportRoom(0, 9, 100)
+	m.kill(0)
+	small := m.newNode(0)
+	small.Room.Limit = 20 * megabyte
+	m.must(Join(small))
+	m.run(time.Minute)
+	if m.checkLists(5, 2); m.load(0).Peers != 18 {
+		t.Fatalf("it has %d peers", m.load(0).Peers)
+	}
+}
+
+func TestARebalanceRelievesASmallNodeWithinItsZone(t *testing.T) {
+	m := newModel(t, 6, 3, 3, 60)
+	m.settle()
+	m.reportRoom(1, 6, 100)
+	m.reportRoom(0, 1, 20)
+	m.must(Rebalance(0))
+	if m.settle(); m.load(0).Peers != 18 {
+		t.Fatalf("it has %d peers", m.load(0).Peers)
+	}
+}

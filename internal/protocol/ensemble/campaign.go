@@ -371,6 +371,12 @@ func (c *campaign) takeHighest() {
 			c.source = id
 		}
 	}
+	// The last leader may have gone because it cannot send, and equal marks mean equal keys.
+	for _, id := range p.members {
+		if mark := c.ballots[c.source].mark; c.source != p.env.Self && c.source == mark.Epoch.Node && c.ballots[id].mark == mark {
+			c.source = id
+		}
+	}
 	best := c.ballots[c.source]
 	if best.mark == hollow {
 		// No voter has a state, so only an operator who gives the data up can let the ensemble go on.

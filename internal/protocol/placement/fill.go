@@ -155,6 +155,9 @@ func (p *planner) fillSet(set *copyset) {
 		best := p.cheapestFiller(set, nil)
 		if best.count == 0 {
 			best = move{set: set, to: p.emptiest(set, nil), count: min(len(set.ensembles), ceilDiv(p.setSize, 4))}
+			if room := best.to.most - best.to.load; room > 0 {
+				best.count = min(best.count, room)
+			}
 		}
 		p.fillSet(p.apply(best))
 	}

@@ -136,3 +136,20 @@ func TestARebalanceRelievesASmallNodeWithinItsZone(t *testing.T) {
 		t.Fatalf("it has %d peers", m.load(0).Peers)
 	}
 }
+
+func TestOneSmallNodeDoesNotKeepAnotherFromLeaving(t *testing.T) {
+	for small := int64(20); small < 90; small++ {
+		m := settledModel(t, 9, 3, 128)
+		m.join(11, 12)
+		m.reportRoom(0, 9, 400)
+		m.reportRoom(0, 2, 90)
+		m.reportRoom(11, 12, small)
+		m.must(Rebalance(0))
+		m.settle()
+		for _, i := range []int{4, 8} {
+			if err := m.try(Remove(name(i))); err != nil {
+				t.Fatal(small, err)
+			}
+		}
+	}
+}

@@ -44,6 +44,25 @@ A gateway stops reading a connection that has no room, so ioredis's overload pil
 
 rueidis keeps 1,024 requests under way, and queues the rest itself. To a gateway that is the same traffic as 1,024 callers who each wait for their answer, and it would have to refuse those too. This is not solved.
 
+## Results
+
+These are three runs of each, in turn, on a quiet machine: five nodes and a gateway on eight cores, with `go run ./shop -turn-away -duration 5s -rates 5000,20000,10000` in `bench`. The capacity is about 5,000 orders a second. "Before" is the commit before "client: one window for connections and baskets", and its runs did not get to 10,000 in time.
+
+| Client and orders a second | Sold a second before | After | Payments' p99 before, s | After | Median wait to be turned away, after |
+|---|--:|--:|--:|--:|--:|
+| Go, 5,000 | 1,610 to 1,837 | 2,002 to 2,033 | 1.3 to 3.4 | 0.46 to 0.60 | nobody is |
+| Go, 10,000 | | 2,427 to 2,743 | | 0.72 to 1.2 | 0.1 to 0.2 ms |
+| Go, 20,000 | 410 to 1,270 | 3,260 to 3,435 | 8.1 to 10.5 | 0.54 to 1.2 | 0.1 ms |
+| ioredis, 5,000 | 1,282 to 1,427 | 1,335 to 1,427 | 3.5 to 3.9 | 1.1 to 1.2 | 0.64 to 0.70 s |
+| ioredis, 10,000 | | 2,006, 2,078 and unfinished | | 2.5 to 2.6 | 1.9 to 2.1 s |
+| ioredis, 20,000 | 170 to 518 | 1,762, 1,992 and 484 | 10.5 to 11.0 | 4.6 to 5.6 | 4.1 to 5.5 s |
+
+Sales rise with the offer because the scarce pool is sized by it, and at 20,000 does not sell out. The sale's first second has no payments, which also flatters the higher rates. Through ioredis, a refusal waits for the replies before it, and a connection gets into arrears only once its first payment has been read. So five seconds at four times the capacity are mostly that onset, and in one run the payments came too late.
+
+After the loss of a zone, the longest wait is 1.3 to 1.9 s at 120 or 300 baskets a second, and the jam is gone. What remains is baskets whose ticket lapsed during the failover, and which began again.
+
+The bad day has been run only at 150 orders a second and 20,000 seats, on three cores, which says nothing of its rate or its p99. The lost zone, the reboot and the power cut met their aims, near and far. Hot rows spread in 3.5 s when near. When far, all eight stayed with one leader. A probable cause is that only peers in the leaders' zone may take them, and a cell has one or two there.
+
 ## Limits
 
 - Senders that share a queue may each take the others' for distance. In the model, 16 of them still get the whole capacity, but answers take 350 ms in place of 160.

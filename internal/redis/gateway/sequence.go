@@ -92,6 +92,7 @@ func (s *span) ask(isRepeat bool) (parks bool) {
 		c.mu.Unlock()
 	}
 	if verdict == admission.Wait || verdict == admission.Park {
+		wakes.Run()
 		return verdict == admission.Park
 	}
 	s.asking, s.verdict = plea{}, verdict
@@ -103,16 +104,14 @@ func (s *span) ask(isRepeat bool) (parks bool) {
 }
 
 // Opens implements client.Usher.
-func (s *span) Opens() {
-	s.caller.mu.Lock()
-	defer s.caller.mu.Unlock()
-	s.place.Reopen()
-}
+func (s *span) Opens() { s.tell((*admission.Place).Reopen) }
 
 // HeldUp implements client.Usher.
-func (s *span) HeldUp() {
+func (s *span) HeldUp() { s.tell((*admission.Place).Yield) }
+
+func (s *span) tell(news func(*admission.Place) admission.Wakes) {
 	s.caller.mu.Lock()
-	wakes := s.place.Yield()
+	wakes := news(&s.place)
 	s.caller.mu.Unlock()
 	wakes.Run()
 }

@@ -9,7 +9,7 @@ type Usher interface {
 	Admit(o basket.Outlook, answer func(yes bool)) (parks bool)
 	// HeldUp is told that the request has had to wait for another.
 	HeldUp()
-	// Opens is told of each Outlook that does.
+	// Opens is told that an attempt begins.
 	Opens()
 }
 

@@ -173,10 +173,7 @@ func (o *pipedOrder) resume() {
 		request, several, _ := basket.ParseAny(o.args())
 		request.Stepwise, request.Behind, o.verdict = o.request.Stepwise, o.place.Behind(), admission.Send
 		o.caller.conduct(request, several, o, timeout, o.ended)
-		o.after(o.upTo(o.roundTrips(8)), func() {
-			o.HeldUp()
-			o.place.Stall().Run()
-		})
+		o.after(o.upTo(o.roundTrips(8)), o.HeldUp)
 	}
 }
 
@@ -198,7 +195,7 @@ func (o *pipedOrder) Admit(outlook basket.Outlook, answer func(bool)) bool {
 }
 
 // Opens implements client.Usher.
-func (o *pipedOrder) Opens() { o.place.Reopen().Run() }
+func (o *pipedOrder) Opens() { o.place.Reopen() }
 
 // HeldUp implements client.Usher.
 func (o *pipedOrder) HeldUp() { o.place.Yield().Run() }
@@ -210,7 +207,6 @@ func (o *pipedOrder) ask(isRepeat bool) {
 	switch {
 	case verdict == admission.Wait || verdict == admission.Park:
 		o.reach(map[bool]string{false: "basket waits to mark", true: "basket waits to refuse"}[refuses])
-		wakes.Run()
 		return
 	case verdict == admission.Restart:
 		o.reach(map[bool]string{false: "basket gives way", true: "basket checks again"}[refuses])

@@ -28,7 +28,7 @@ type Verdict uint8
 const (
 	// Send them, and then Yield.
 	Send Verdict = iota
-	// Wait until it is woken, and ask again. That is only for one round of steps.
+	// Wait until it is woken, and ask again. That is only for a round of reads.
 	Wait
 	// Park is like Wait, but may last until others have started and ended.
 	Park
@@ -60,21 +60,11 @@ func (p *Place) Yield() Wakes {
 	return wakes
 }
 
-// Reopen is for a basket that goes back to its checks. If its commit has been turned down, it needs its units again.
-func (p *Place) Reopen() Wakes {
+// Reopen is for a basket that begins another attempt by itself. If its commit has been turned down, it needs its units again.
+func (p *Place) Reopen() {
 	if p.phase == committing {
 		p.phase = running
 	}
-	return p.Stall()
-}
-
-// Stall is for a basket whose marks may be long in coming.
-func (p *Place) Stall() Wakes {
-	if p.phase != marking {
-		return nil
-	}
-	p.phase = running
-	return p.changed()
 }
 
 // Ask comes before each round of a basket's steps that write. After a Wait or a Park it is repeated with the same Outlook.
@@ -86,7 +76,6 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 	case p.relied:
 		return GiveUp, nil
 	}
-	wakes := p.Stall()
 	p.phase = running
 	for st, others := range p.stakes {
 		if left, tried := st.leftAfter(o); tried && !isRepeat && !st.isOutdated(o) {
@@ -109,13 +98,10 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 		p.phase, p.yields = unstarted, true
 	case verdict == Send && o.Intent != basket.Marking:
 		p.settle(o)
-	case verdict == Send, o.Intent == basket.Committing:
-		p.phase = marking
-		return verdict, wakes
 	default:
-		return verdict, wakes
+		return verdict, nil
 	}
-	return verdict, append(wakes, p.changed()...)
+	return verdict, p.changed()
 }
 
 func (p *Place) followsRelease() bool {
@@ -158,25 +144,12 @@ func (st *stake) marksAfter(earlier *stake) bool {
 }
 
 func (p *Place) askToCommit(o basket.Outlook) Verdict {
-	var awaited *Place
 	for st, others := range p.stakes {
-		left, _ := st.leftAfter(o)
-		if st.role != takes || min(left, st.least) >= st.needed(others) {
-			continue
-		}
-		// Those that are marking most likely have their units already, and will soon say so.
-		if awaited = others.nearest(st.isMarkingRival); awaited == nil {
+		if left, _ := st.leftAfter(o); st.role == takes && min(left, st.least) < st.needed(others) {
 			return Restart
 		}
 	}
-	if p.sleepsOn(awaited) {
-		return Wait
-	}
 	return Send
-}
-
-func (st *stake) isMarkingRival(earlier *stake) bool {
-	return st.overlaps(earlier) && earlier.place.phase == marking
 }
 
 func (p *Place) askToRefuse(o basket.Outlook) Verdict {

@@ -14,7 +14,7 @@ import (
 // A command starts when the earlier ones that conflict with it have left. Two baskets do not conflict by making the same
 // check, or by taking from one pool. They overlap, and overlap.go says how each still gets the result of the order sent.
 //
-// A command waits only for earlier ones, and while it has marks only for their marks that are on the way. Calls must not overlap. Those that return Wakes
+// A command waits only for earlier ones, and never while it has marks. Calls must not overlap. Those that return Wakes
 // have ended the waits of those places, and the caller must run them.
 type Sequence struct {
 	// lanes has the stakes of each slot, in the order of their places. None is empty.
@@ -60,8 +60,6 @@ type phase uint8
 const (
 	unstarted phase = iota
 	running
-	// marking lasts from when it is let mark until it asks again, or is found to be stalled.
-	marking
 	committing
 	refusing
 )

@@ -24,7 +24,7 @@ type Outlook struct {
 	Takes []TriedTake
 	// NeedsClaims is as in a Result.
 	NeedsClaims bool
-	// Opens is set if the steps begin an attempt or check its parts, so that it has no marks, and no earlier decision stands.
+	// Opens is set if the steps begin an attempt, so that no earlier decision stands.
 	Opens bool
 	// HeldUp is set once the request has had to wait for another.
 	HeldUp bool
@@ -45,7 +45,7 @@ func (o *Outlook) Holds(s *Step) bool { return o.Intent != 0 && s.Writes && !s.T
 // Outlook is for the steps that the Coordinator has just returned.
 func (c *Coordinator) Outlook() (o Outlook) {
 	o.HeldUp = c.setbacks > 0
-	o.Opens = slices.ContainsFunc(c.steps, func(s Step) bool { return s.command == OpenCommand || s.command == CheckCommand })
+	o.Opens = slices.ContainsFunc(c.steps, func(s Step) bool { return s.command == OpenCommand })
 	switch at := slices.IndexFunc(c.steps, func(s Step) bool { return s.Writes && !s.Tidies }); {
 	case at < 0 || c.doubted:
 		return o // A decision that may have applied must be sent again.

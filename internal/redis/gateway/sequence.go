@@ -92,7 +92,6 @@ func (s *span) ask(isRepeat bool) (parks bool) {
 		c.mu.Unlock()
 	}
 	if verdict == admission.Wait || verdict == admission.Park {
-		wakes.Run()
 		return verdict == admission.Park
 	}
 	s.asking, s.verdict = plea{}, verdict
@@ -104,14 +103,16 @@ func (s *span) ask(isRepeat bool) (parks bool) {
 }
 
 // Opens implements client.Usher.
-func (s *span) Opens() { s.tell((*admission.Place).Reopen) }
+func (s *span) Opens() {
+	s.caller.mu.Lock()
+	defer s.caller.mu.Unlock()
+	s.place.Reopen()
+}
 
 // HeldUp implements client.Usher.
-func (s *span) HeldUp() { s.tell((*admission.Place).Yield) }
-
-func (s *span) tell(news func(*admission.Place) admission.Wakes) {
+func (s *span) HeldUp() {
 	s.caller.mu.Lock()
-	wakes := news(&s.place)
+	wakes := s.place.Yield()
 	s.caller.mu.Unlock()
 	wakes.Run()
 }

@@ -113,7 +113,6 @@ func (s *span) watch(cluster *client.Client) {
 	var review *time.Timer
 	review = time.AfterFunc(every, func() {
 		s.HeldUp()
-		s.tell((*admission.Place).Stall)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if s.review != review {

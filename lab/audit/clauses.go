@@ -74,6 +74,7 @@ func savedReplies(s *story) {
 		c.says("ERR", "DEL %sp", k)
 		c.says("OK", "POOL.SET %sp 1", k)
 		c.says("[1 2 0]", "POOL.GET %sp", k)
+		c.says("<nil>", "POOL.TAKE %sp %[1]smore 1 MAX 9", k)
 
 		c.ids = "P17"
 		c.says("ERR", "ONCE %sr4 KEEP %d INCR %[1]s", k, 24*anHour+1)

@@ -524,6 +524,8 @@ func outcomeOf(err error) (Outcome, string) {
 		return Final, "ErrUnknown"
 	case errors.Is(err, client.ErrNotApplied) && errors.As(err, &server) && (server.Code() == "OOM" || server.Code() == "GUARDED"):
 		return No, server.Code()
+	case errors.As(err, &server) && server.Code() == "CANCELLED":
+		return No, server.Code()
 	case errors.Is(err, client.ErrNotApplied):
 		return No, "ErrNotApplied"
 	}

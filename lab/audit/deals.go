@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/brightgate/tutti/client"
 )
@@ -43,8 +44,10 @@ type deal struct {
 	writes bool
 	// witnessed is set once a watcher or a reader has been shown its value. It must then have applied.
 	witnessed bool
-	mu        sync.Mutex
-	tries     []try
+	// cancelSent is set before any CAS.CANCEL of it is sent.
+	cancelSent atomic.Bool
+	mu         sync.Mutex
+	tries      []try
 }
 
 func (r *deal) named() bool { return r.args[0] == "ONCE" || r.args[0] == "CAS.DO" }
@@ -87,7 +90,7 @@ func (r *deal) send(by courier) try {
 	inDoubt := slices.ContainsFunc(r.tries, func(t try) bool { return t.out >= Final })
 	r.tries = append(r.tries, t)
 	switch {
-	case t.code == "ERR" && !strings.Contains(t.who, "~") || t.code == "CROSSSLOT":
+	case t.code == "ERR" && !strings.Contains(t.who, "~") || t.code == "CROSSSLOT" || t.code == "CANCELLED" && !r.cancelSent.Load():
 		broken("P32 P114", "in %s, a valid request was called wrong: %v", episodeAt(t.call), r)
 	case t.out == OK && first >= 0:
 		if checked("P114", "replies compared with that of another copy", 1); !reflect.DeepEqual(t.reply, r.tries[first].reply) {

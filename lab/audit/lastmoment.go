@@ -34,7 +34,7 @@ func (m *market) lastMoments() {
 				mv := &move{deal: &deal{id: newID(0), writes: true, home: s.tag(7)}, command: "CAS.DO"}
 				mv.clauses, s.moves = clauses(mv.id), append(s.moves, mv)
 				for _, c := range mv.clauses {
-					mv.args = append(mv.args, s.words(c)...)
+					mv.args = append(mv.args, s.words(c, 0)...)
 				}
 				mv.name("CAS.DO", stallKeep)
 				return mv

@@ -24,6 +24,7 @@ type market struct {
 	mu        sync.Mutex
 	stalls    []*stall
 	purchases []*purchase
+	glances   []glance
 }
 
 // openMarket starts a light load, or a busy one for the scenarios that are about it.
@@ -32,6 +33,11 @@ func openMarket(w *watching, busy bool) *market {
 	if busy {
 		m.pause, crowds = 10, 6
 		m.lastMoments()
+		m.cancels()
+		m.glance()
+		for range 3 {
+			m.pipelines()
+		}
 	}
 	for i := range crowds {
 		m.haggle(i + int(*seed%4))
@@ -107,6 +113,7 @@ func (m *market) verdict() {
 			broken("P117", "a watcher or a reader was shown a write that was undone: %v", p)
 		}
 	}
+	m.judgeGlances()
 	judgeStalls(m.stalls)
 }
 

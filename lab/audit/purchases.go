@@ -24,6 +24,7 @@ type purchase struct {
 	pool, claim   string   // or empty
 	amount        int64
 	held, watched bool
+	cancelled     bool // CAS.CANCEL replied null
 	read, applied bool // the last read succeeded; and found it
 }
 
@@ -143,6 +144,8 @@ func (m *market) stocktake(w goClient, ids, where string) map[*purchase]bool {
 func (p *purchase) judge(w goClient) {
 	switch t := p.whole(); {
 	case !p.read || !p.rival.read:
+	case p.cancelled && (p.applied || t.out == OK):
+		broken("P137", "in %s, a purchase ran although its cancel got null: %v", episodeAt(p.tries[0].ret), p)
 	case p.won() && !p.applied:
 		broken("B1 P113", "a purchase that was acknowledged in %s is gone: %v", episodeAt(t.ret), p)
 	case p.refused() && p.applied:

@@ -18,6 +18,7 @@ import (
 const (
 	counter    = 5
 	firstClaim = 6
+	resizable  = 9 // the claim that RESIZE changes. POOL.TAKE avoids it, since another amount is an error there.
 	stallKeys  = 10
 
 	anHour = 3_600_000
@@ -25,29 +26,31 @@ const (
 
 var placeOf = [stallKeys]int{0, 0, 1, 2, 3, 1, 2, 2, 2, 2} // which of the slots each is in
 
-// amountOf returns what a claim always takes.
+// amountOf returns what a claim takes at first.
 func amountOf(claim int) int64 { return int64(claim%3 + 1) }
 
 type clause struct {
 	verb  string // as in CAS.DO, or KEEPTTL for that form of SET, INCR, or empty for a key that is read
 	key   int
-	n, px int64 // n is a version or a value
+	n, px int64 // n is a version, a value or an amount
 }
 
-func (c clause) writes() bool { return c.verb != "" && c.verb[:2] != "IF" }
+func (c clause) writes() bool   { return c.verb != "" && c.verb[:2] != "IF" }
+func (c clause) usesPool() bool { return c.verb == "TAKE" || c.verb == "RESIZE" }
 
 // A move is a deal at a stall. Every command is described by the clauses that would do the same.
 type move struct {
 	*deal
 	command  string // without any ONCE
 	clauses  []clause
-	capacity int64 // of POOL.SET
+	capacity int64 // of POOL.SET, or the MAX of its takes and resizes
 }
 
 type stallState struct {
 	k        [stallKeys]key
 	capacity int64
 	fleeting bool  // OF makes the pool, so it exists only while it has claims
+	limited  bool  // it is fleeting, and each request has a MAX of its own
 	now      int64 // as in state
 }
 
@@ -64,12 +67,27 @@ func (s *stallState) sums() (held, sold int64) {
 	}
 	return held, sold
 }
-func (s *stallState) left() int64 { held, sold := s.sums(); return max(s.capacity-held-sold, 0) }
+func (s *stallState) left(t turn) int64 {
+	held, sold := s.sums()
+	if s.limited {
+		return max(t.capacity-held-sold, 0)
+	}
+	return max(s.capacity-held-sold, 0)
+}
 func (s *stallState) pool() any {
 	if held, sold := s.sums(); !s.fleeting && s.capacity > 0 || held+sold > 0 {
 		return []any{s.capacity, held, sold}
 	}
 	return nil
+}
+
+// isPool reports whether a reply is that of POOL.GET. A limited pool has the capacity of whichever take made it, even one that was undone.
+func (s *stallState) isPool(reply any) bool {
+	want := s.pool()
+	if got, ok := reply.([]any); ok && want != nil && s.limited {
+		return slices.Equal(got[1:], want.([]any)[1:])
+	}
+	return reflect.DeepEqual(reply, want)
 }
 func (s *stallState) value(i int) any {
 	if s.k[i].val == 0 {
@@ -109,6 +127,12 @@ func (s *stallState) write(t turn, renew bool) (failed []int64) {
 			k.val, k.ver = c.n, -1
 		case "INCR":
 			put(k.val + 1)
+		case "INCRBY":
+			k.val, k.ver = k.val+c.n, -1
+		case "RESIZE":
+			if ok = k.val != 0 && c.n-k.val <= s.left(t); ok {
+				k.val, k.ver = c.n, -1
+			}
 		case "DEL":
 			*k = key{floor: k.floor}
 		case "PEXPIRE", "PERSIST":
@@ -116,13 +140,13 @@ func (s *stallState) write(t turn, renew bool) (failed []int64) {
 				put(k.val)
 			}
 		case "TAKE":
-			if ok = k.val == 0 && s.left() >= amountOf(c.key); ok {
+			if ok = k.val == 0 && s.left(t) >= amountOf(c.key); ok {
 				put(amountOf(c.key))
 			}
 		}
 		if !ok {
 			failed = append(failed, int64(n+1))
-		} else if c.writes() && k.val != 0 && (t.command == "CAS.DO" || t.command == "CAS.SET" || c.verb == "TAKE") {
+		} else if c.writes() && c.verb != "INCRBY" && k.val != 0 && (t.command == "CAS.DO" || t.command == "CAS.SET" || c.verb == "TAKE") {
 			k.guarded = true
 		}
 	}
@@ -166,9 +190,9 @@ func (s stallState) play(t turn, renew bool) (stallState, bool) {
 	case "MGET":
 		ok = slices.Equal(list, values)
 	case "backup":
-		ok = reflect.DeepEqual(list, append(values, s.pool()))
+		ok = slices.Equal(list[:stallKeys], values) && s.isPool(list[stallKeys])
 	case "POOL.GET":
-		ok = reflect.DeepEqual(t.reply, s.pool())
+		ok = s.isPool(t.reply)
 	case "CAS.GET":
 		pair := list[0].([]any)
 		ok = pair[0] == values[0] && after.shows(first, pair[1])
@@ -188,7 +212,7 @@ func (s stallState) play(t turn, renew bool) (stallState, bool) {
 		ok = failed != nil && t.reply == nil || failed == nil && after.shows(first, t.reply)
 	case "POOL.TAKE":
 		if ok = t.reply == nil; after.k[first].val != 0 {
-			ok = len(list) == 2 && after.shows(first, list[0]) && 0 <= atoi(list[1]) && atoi(list[1]) <= after.left()
+			ok = len(list) == 2 && after.shows(first, list[0]) && 0 <= atoi(list[1]) && atoi(list[1]) <= after.left(t)
 		}
 	case "CAS.DO":
 		if failed != nil {
@@ -198,7 +222,11 @@ func (s stallState) play(t turn, renew bool) (stallState, bool) {
 		written := slices.DeleteFunc(slices.Clone(t.clauses), func(c clause) bool { return c.verb[:2] == "IF" })
 		ok = len(list) == 1+len(written) && list[0] == int64(1)
 		for n, c := range written {
-			ok = ok && after.shows(c.key, list[1+n])
+			if c.verb == "INCRBY" {
+				ok = ok && list[1+n] == after.k[c.key].val
+			} else {
+				ok = ok && after.shows(c.key, list[1+n])
+			}
 		}
 	default:
 		panic(t.command)
@@ -210,7 +238,7 @@ func (s stallState) play(t turn, renew bool) (stallState, bool) {
 func (s stallState) lapse(t turn) []stallState {
 	states := []stallState{s}
 	for i, k := range s.k {
-		met := i >= firstClaim && t.command == "POOL.GET" || slices.ContainsFunc(t.clauses, func(c clause) bool { return c.key == i || c.verb == "TAKE" && i >= firstClaim })
+		met := i >= firstClaim && t.command == "POOL.GET" || slices.ContainsFunc(t.clauses, func(c clause) bool { return c.key == i || c.usesPool() && i >= firstClaim })
 		restored := t.command == "backup" && k.lo < t.ret+anHour/2*ms // it is read when the short timers have ended
 		if !met || k.lo == 0 || k.lo > t.ret && !restored {
 			continue
@@ -304,10 +332,20 @@ func selftestStalls() {
 	}
 	slow := do("CAS.DO", both, try{call: ms, ret: 9 * ms, reply: ints(1, 1, 1)})
 	twice := do("INCR", []clause{{verb: "INCR", key: counter}}, at(1, Final, nil), at(3, OK, int64(2)))
+	number := func(call, n int64) *move {
+		return do("CAS.DO", []clause{{"INCRBY", counter, 1, 0}}, at(call, OK, ints(1, n)))
+	}
+	resize := func(n int64) *move {
+		return do("CAS.DO", []clause{{"IFVER", 8, 1, 0}, {"RESIZE", 8, n, 0}}, at(3, OK, ints(1, 2)))
+	}
 	for name, moves := range map[string][]*move{
 		"good: a write between two reads": {slow, get(2, 0, nil), get(4, 2, "7")},
 		"good: timers that end apart":     {slow, get(60, 0, nil), get(62, 2, "7")},
 		"good: a pool that runs out":      {take(1, 8, ints(1, 1)), take(3, 7, nil)},
+		"good: numbers in a row":          {number(1, 1), number(3, 2)},
+		"good: a claim that grows":        {take(1, 8, ints(1, 1)), resize(4)},
+		"a gap in the numbers":            {number(1, 1), number(3, 3)},
+		"a claim that outgrows its pool":  {take(1, 8, ints(1, 1)), resize(5)},
 		"half a write":                    {slow, get(2, 0, "7"), get(4, 2, nil)},
 		"an early end":                    {slow, get(40, 0, nil)},
 		"write skew":                      {unless(0, 2), unless(2, 0)},

@@ -39,7 +39,7 @@ func (m *market) newStall() *stall {
 	n := len(m.stalls)
 	s := &stall{name: fmt.Sprint("stall", n), narrow: n%5 == 0, brief: n%4 == 0, prefix: somePrefix()}
 	if n%3 == 0 {
-		s.opening = stallState{capacity: 4, fleeting: true}
+		s.opening = stallState{capacity: 4, fleeting: true, limited: n%2 == 1}
 	}
 	m.stalls = append(m.stalls, s)
 	return s
@@ -54,8 +54,8 @@ func (s *stall) key(i int) string {
 	return fmt.Sprintf("%s{%s}%d", s.prefix, s.tag(placeOf[i]), i)
 }
 
-// words returns a clause as CAS.DO takes it.
-func (s *stall) words(c clause) []string {
+// words returns a clause as CAS.DO takes it. Only a limited stall uses the limit.
+func (s *stall) words(c clause, limit int64) []string {
 	a := []string{c.verb, s.key(c.key), itoa(c.n)}
 	switch c.verb {
 	case "KEEPTTL":
@@ -65,9 +65,12 @@ func (s *stall) words(c clause) []string {
 	case "DEL", "PERSIST", "INCR", "":
 		return a[:2]
 	case "TAKE":
-		if a = []string{"TAKE", s.pool(), a[1], itoa(amountOf(c.key))}; s.opening.fleeting {
+		if a = []string{"TAKE", s.pool(), a[1], itoa(amountOf(c.key))}; s.opening.fleeting && !s.opening.limited {
 			a = append(a, "OF", itoa(s.opening.capacity))
 		}
+	}
+	if c.usesPool() && s.opening.limited {
+		a = append(a, "MAX", itoa(limit))
 	}
 	if c.px > 0 {
 		a = append(a, "PX", itoa(c.px))
@@ -81,6 +84,12 @@ func (s *stall) basket(id, px int64) (clauses []clause) {
 		takes := []clause{{"TAKE", firstClaim, 0, px}, {"TAKE", firstClaim + 1, 0, px}}
 		return append([]clause{{"SET", 0, id, px}, {"SET", 1, id, px}, {"SET", 3, id, px}}, takes[:rand.IntN(3)]...)
 	}
+	if number := (clause{"INCRBY", counter, 1, 0}); rand.IntN(5) == 0 {
+		if s.val[resizable] == 0 {
+			return []clause{number, {"TAKE", resizable, 0, px}}
+		}
+		return []clause{number, {"IFVER", resizable, s.ver[resizable], 0}, {"RESIZE", resizable, 1 + rand.Int64N(5), 0}}
+	}
 	for n, i := range rand.Perm(stallKeys)[:2+rand.IntN(3)] {
 		check := pick(clause{verb: "IFVER", key: i, n: s.ver[i]}, clause{verb: "IFEQ", key: i, n: s.val[i]})
 		if s.val[i] == 0 {
@@ -92,10 +101,14 @@ func (s *stall) basket(id, px int64) (clauses []clause) {
 			write = pick(clause{"SET", i, id, px}, clause{"SET", i, id, px}, clause{"KEEPTTL", i, id, 0})
 		case i > counter && s.val[i] == 0:
 			write = clause{verb: "TAKE", key: i, px: px}
+		case i == counter:
+			write = clause{"INCRBY", i, 1 + rand.Int64N(3), 0}
+		case i == resizable && rand.IntN(3) > 0:
+			write = clause{"RESIZE", i, 1 + rand.Int64N(4), 0}
 		case write.verb == "PEXPIRE" && px == 0:
 			write.verb = "PERSIST"
 		}
-		if i == counter || n > 1 && rand.IntN(2) == 0 {
+		if n > 1 && rand.IntN(2) == 0 {
 			clauses = append(clauses, check)
 		} else {
 			clauses = append(clauses, pick([]clause{write}, []clause{write}, []clause{check, write}, []clause{write, check})...)
@@ -108,7 +121,7 @@ func (s *stall) basket(id, px int64) (clauses []clause) {
 func (s *stall) invent() *move {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	m := &move{deal: &deal{id: newID(0), writes: true}}
+	m := &move{deal: &deal{id: newID(0), writes: true}, capacity: 3 + rand.Int64N(4)}
 	px, seat, claim, either := pick(0, 0, anHour, 5+rand.Int64N(300)), rand.IntN(counter), firstClaim+rand.IntN(stallKeys-firstClaim), rand.IntN(stallKeys)
 	if s.brief {
 		px = 3 + rand.Int64N(pick[int64](20, 100))
@@ -116,7 +129,7 @@ func (s *stall) invent() *move {
 	each := func(verb string, keys ...int) {
 		for _, i := range keys {
 			m.clauses = append(m.clauses, clause{verb, i, m.id * b2i(verb == "SET"), px * b2i(verb == "TAKE" || verb == "PEXPIRE")})
-			m.args = append(m.args, s.words(m.clauses[len(m.clauses)-1])[1:]...)
+			m.args = append(m.args, s.words(m.clauses[len(m.clauses)-1], m.capacity)[1:]...)
 		}
 	}
 	m.command = pick("CAS.DO", "CAS.DO", pick("MGET", "MGET", "EXISTS", "GET", "CAS.GET", "POOL.GET"), pick("MGET", "POOL.TAKE", "POOL.GET", "MSET", "DEL"),
@@ -131,7 +144,7 @@ func (s *stall) invent() *move {
 	case "CAS.DO":
 		m.args, m.clauses = nil, s.basket(m.id, px)
 		for _, c := range m.clauses {
-			m.args = append(m.args, s.words(c)...)
+			m.args = append(m.args, s.words(c, m.capacity)...)
 		}
 	case "MGET", "EXISTS":
 		each("", rand.Perm(stallKeys)[:2+rand.IntN(stallKeys-1)]...)
@@ -142,10 +155,9 @@ func (s *stall) invent() *move {
 	case "POOL.GET":
 		m.args, m.writes = append(m.args, s.pool()), false
 	case "POOL.SET":
-		m.capacity = 3 + rand.Int64N(4)
 		m.args = append(m.args, s.pool(), itoa(m.capacity))
 	case "POOL.TAKE":
-		each("TAKE", claim)
+		each("TAKE", firstClaim+rand.IntN(resizable-firstClaim))
 	case "MSET", "MSETNX":
 		keys := rand.Perm(counter)[:2+rand.IntN(2)]
 		each("SET", keys...)
@@ -213,6 +225,8 @@ func (s *stall) learn(m *move, t try) {
 		case won && c.verb[:2] != "IF" && len(list) > 1:
 			if s.ver[c.key], list = atoi(list[1]), list[1:]; c.verb == "TAKE" {
 				s.val[c.key] = amountOf(c.key)
+			} else if c.verb == "INCRBY" {
+				s.val[c.key], s.ver[c.key] = s.ver[c.key], 0
 			} else if c.verb[0] != 'P' {
 				s.val[c.key] = c.n
 			}
@@ -318,8 +332,11 @@ func (s *stall) report(all []turn) {
 	wrong, ids := s.culprit(all), "B2 P113"
 	if wrong.command == "backup" {
 		ids = "P79 P117"
-	} else if strings.HasPrefix(wrong.command, "POOL") || slices.Contains(wrong.args, "TAKE") {
+	} else if strings.HasPrefix(wrong.command, "POOL") || slices.ContainsFunc(wrong.clauses, clause.usesPool) {
 		ids += " P115"
+	}
+	if slices.Contains(wrong.args, "RESIZE") || slices.Contains(wrong.args, "INCRBY") {
+		ids += " P138"
 	}
 	var text strings.Builder
 	for _, m := range s.moves {
@@ -349,6 +366,12 @@ func judgeStalls(stalls []*stall) {
 			checked("B3 P113", "writes across slots with an unknown outcome", b2i(t.out != OK && across))
 			checked("P115", "takes answered", b2i(t.out == OK && takes))
 			checked("P115", "takes told that too few are left", b2i(t.out == OK && takes && t.reply == nil))
+			checked("P115", "takes among them with a MAX", b2i(t.out == OK && takes && s.opening.limited))
+			for _, verb := range []string{"RESIZE", "INCRBY"} {
+				if t.out == OK && slices.Contains(t.args, verb) {
+					checked("P138", "baskets with "+verb+map[bool]string{true: " that applied", false: " that were refused"}[list[0] == int64(1)], 1)
+				}
+			}
 			checked("P115", "sums read", b2i(t.command == "POOL.GET"))
 			checked("P117", "stalls read from restored backups", b2i(t.command == "backup"))
 		}

@@ -91,7 +91,7 @@ func (t tally) add(ids, what string, a *Answer) {
 }
 
 func judgeAnswers() {
-	documented := strings.Fields("MOVED TRYAGAIN CLUSTERDOWN NOTAPPLIED OOM CROSSSLOT ERR GUARDED EXECABORT NOSCRIPT TIMEOUT GOODBYE conn gaveup")
+	documented := strings.Fields("MOVED TRYAGAIN CLUSTERDOWN NOTAPPLIED OOM CROSSSLOT ERR GUARDED CANCELLED EXECABORT NOSCRIPT TIMEOUT GOODBYE conn gaveup")
 	during := func(kind string) func(*Answer, int64) bool {
 		all := spansOf(kind)
 		return func(a *Answer, after int64) bool {
@@ -164,7 +164,7 @@ func judgeAnswers() {
 		}
 
 		// Whether it failed when it should not have.
-		failed := !slices.Contains([]string{"", "MOVED", "NOSCRIPT", "GUARDED"}, a.Code)
+		failed := !slices.Contains([]string{"", "MOVED", "NOSCRIPT", "GUARDED", "CANCELLED"}, a.Code)
 		switch {
 		case a.Patience < 2000*ms || a.Greedy:
 		case a.Who == "go" && rolling(a, 0):

@@ -46,6 +46,10 @@ The first version put off only prepares, in a list of their own, and so left out
 | Releases, with bursts at most 8 syncs apart | 31, 41 | 98, 157 | 30, 32 |
 | **Releases, at most 16 syncs apart** | 28, 29 | 52, 121 | 33, 32 |
 
+Once every release went that way, the longest wait beside releases across slots rose from about 90 ms to 215–400, and we first blamed noise and then the sweeps.
+The cause was the simulator's callers, one in five of which finds no room to wait. Such a release goes through between two bursts. A real one does so only near its deadline, or on a
+connection that has too many waiting. With room, the longest wait was 39 to 107 ms on five streams. The test now has both cases, and holds the first to 20 syncs.
+
 The winner of a returned unit used to make its client believe that the pool had plenty, so the takes behind it skipped their checks and marked their seats. A pool now has plenty only if 256 more such takes would fit.
 
 On a quiet machine of 32 cores, five nodes and a gateway had 16. These are three runs of each, in turn, of the commit that brought both changes and of its parent.

@@ -23,8 +23,10 @@ import (
 // caller is a client that sends real commands, and coordinates those that span slots. Its replies and errors are
 // those that client.Do would give.
 type caller struct {
-	w    *world
-	pass kv.Pass
+	// findsRoom is set if no node is ever too full to keep its requests. Otherwise one is, one time in five.
+	findsRoom bool
+	w         *world
+	pass      kv.Pass
 	// mishap, unless it is nil, says what becomes of a coordinator as it is about to send a step.
 	mishap func() mishap
 	// underWay counts its commands and steps, which may go on after their request has been answered.
@@ -159,7 +161,7 @@ func (c *caller) send(op *commandOp, deadline time.Duration, done func(kv.Outcom
 	}
 	// A copy with a place waits at the leader, unless its deadline is near or there is no room. The answer then comes after its window.
 	sent, pass, awaited := n.clock.Now(), c.pass, window
-	if pass.Place = op.place; op.place != 0 && (op.of != nil && !op.call.Spec.Writes || deadline-w.now >= 2*window) && w.chance(0.8) {
+	if pass.Place = op.place; op.place != 0 && (op.of != nil && !op.call.Spec.Writes || deadline-w.now >= 2*window) && (c.findsRoom || w.chance(0.8)) {
 		pass.Waits, pass.Connection, awaited = true, op.place, max(2*window, window+2*basket.LongestWait)
 	}
 	end(awaited*1000/(1000-maxDrift)+time.Microsecond, kv.Unknown)

@@ -302,12 +302,24 @@ func sellOut(t *testing.T) (failure error) {
 // Units come back every 5 ms, by their timers or by releases, across slots or in one, and ten times as many are asked for. A take needs 16 ms of syncs.
 func TestLosersAtASoldOutPoolAreRefusedWithinAFewCommits(t *testing.T) {
 	t.Parallel()
+	resell(t, true, 20*resellSync)
+}
+
+// A release that its leader has no room to keep goes through at once, between two bursts.
+func TestLosersAtASoldOutPoolAreRefusedInTimeThoughSomeReleasesCannotWait(t *testing.T) {
+	t.Parallel()
+	resell(t, false, gatewaysPatience)
+}
+
+const resellSync = 8 * ms
+
+func resell(t *testing.T, findsRoom bool, longest time.Duration) {
 	const holds = 300
 	for _, request := range []string{"", "{a}end", "{b}end"} {
 		released := request != ""
 		for _, watched := range []bool{false, true} {
 			p := calm(3, 3)
-			p.syncTime = 8 * ms
+			p.syncTime = resellSync
 			tell(t, p, func(s *story) {
 				s.settle()
 				s.exchange(fmt.Sprint("POOL.SET {b}pool ", holds))
@@ -319,11 +331,11 @@ func TestLosersAtASoldOutPoolAreRefusedWithinAFewCommits(t *testing.T) {
 				if s.pass(start - s.now); watched {
 					s.watchRow()
 				}
-				c, won := &caller{w: s.world}, 0
+				c, won := &caller{w: s.world, findsRoom: findsRoom}, 0
 				send := func(line string, done func(applied bool)) {
 					began := s.now
 					c.do(strings.Fields(line), gatewaysPatience, func(reply any, err error) {
-						s.require(err == nil && s.now-began < 32*s.syncTime, "%s gives %v after %v", line, err, s.now-began)
+						s.require(err == nil && s.now-began < longest, "%s gives %v after %v", line, err, s.now-began)
 						done(reply.([]any)[0] == int64(1))
 					})
 				}

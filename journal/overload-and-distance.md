@@ -40,9 +40,12 @@ A model with one server (`client/window_test.go`) was a good guide to distance, 
 
 ## Libraries that pipeline
 
-A gateway stops reading a connection that has no room, so ioredis's overload piled up in its socket and never reached the window. Payments came after their holds had ended. Timing the socket's bytes did not work, since most of the wait is in the sender's buffers. Telling the window that its line was longer than it looked refused only a seventh, since most of those requests wait for their turn in the gateway. So `resp/arrears.go` refuses holds as it reads them. On two cores, at about four times the capacity, sales went from 144 a second to 528.
+A gateway stops reading a connection that has no room, so ioredis's overload piled up in its socket and never reached the window. Payments came after their holds had ended. Timing the socket's bytes did not work, since most of the wait is in the sender's buffers. Telling the window that its line was longer than it looked refused only a seventh, since most of those requests wait for their turn in the gateway. So in "resp: refuse holds that keep a connection's payments waiting", a gateway refused holds as it read them, once their connection had lacked room for a second and had carried a payment. On two cores, at about four times the capacity, sales went from 144 a second to 528.
 
-rueidis keeps 1,024 requests under way, and queues the rest itself. To a gateway that is the same traffic as 1,024 callers who each wait for their answer, and it would have to refuse those too. This is not solved.
+**That is taken back.** An independent test sent the replay after a restore as one pipeline, to a healthy cluster, and 63 to 83% of its sales were refused in each of four runs. So were 58% of the holds in a pipeline of holds and payments, with syncs of 10 ms. Release 0.4.0 refused none.
+A batch and an overload are the same bytes on a socket. Only the sender knows whether anybody is waiting, so only it can give up.
+
+rueidis keeps 1,024 requests under way, and queues the rest itself. To a gateway that is the same traffic as 1,024 callers who each wait for their answer, and it would have to refuse those too. Neither case is solved.
 
 ## Results
 
@@ -57,7 +60,7 @@ These are three runs of each, in turn, on a quiet machine: five nodes and a gate
 | ioredis, 10,000 | | 2,006, 2,078 and unfinished | | 2.5 to 2.6 | 1.9 to 2.1 s |
 | ioredis, 20,000 | 170 to 518 | 1,762, 1,992 and 484 | 10.5 to 11.0 | 4.6 to 5.6 | 4.1 to 5.5 s |
 
-Sales rise with the offer because the scarce pool is sized by it, and at 20,000 does not sell out. The sale's first second has no payments, which also flatters the higher rates. Through ioredis, a refusal waits for the replies before it, and a connection gets into arrears only once its first payment has been read. So five seconds at four times the capacity are mostly that onset, and in one run the payments came too late.
+Sales rise with the offer because the scarce pool is sized by it, and at 20,000 does not sell out. The sale's first second has no payments, which also flatters the higher rates. The figures for ioredis are with the refusals that were taken back, so "before" is nearer to what it gets now. There a refusal waits for the replies before it, and they begin only once its first payment has been read. So five seconds at four times the capacity are mostly that onset, and in one run the payments came too late.
 
 After the loss of a zone, the longest wait is 1.3 to 1.9 s at 120 or 300 baskets a second, and the jam is gone. What remains is baskets whose ticket lapsed during the failover, and which began again.
 

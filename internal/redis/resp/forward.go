@@ -248,7 +248,6 @@ func (r *replies) offerTurn() {
 
 // forwarder is the executor of a gateway.
 type forwarder struct {
-	arrears  arrears
 	conn     *conn
 	upstream Upstream
 	// unsent is the requests that upstream has not been given yet, and unsentSlots has their slots.

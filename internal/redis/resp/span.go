@@ -1,8 +1,6 @@
 package resp
 
 import (
-	"time"
-
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/slot"
@@ -23,9 +21,6 @@ func (g *forwarder) span() *wire.Error {
 	if err != nil {
 		return command.ErrArity(call.Spec.Name) // Slot has checked all else.
 	}
-	if g.arrears.refuses(time.Now(), request.Pays(), c.replies.isNearlyFull) {
-		return ErrOverloaded
-	}
 	g.submitUnsent()
 	f := g.encode(job{slot: slot.Of(request.Key), writes: call.Spec.Writes, cost: call.Cost()})
 	f.Uses = slices.Grow(f.Uses, len(request.Clauses)+2)
@@ -38,9 +33,7 @@ func (g *forwarder) span() *wire.Error {
 	g.upstream.Span(f, request, several)
 	c.budget.member.Charge(perReplyPacket * spanCopies)
 	if !room {
-		from := time.Now()
 		c.breakBatch()
-		g.arrears.waitedForRoom(from, time.Now())
 	}
 	return nil
 }

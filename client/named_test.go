@@ -71,3 +71,27 @@ func TestRequestsAcrossSlotsWaitTheirTurnButNotBehindThoseThatAreStuck(t *testin
 		callers.Wait()
 	})
 }
+
+func TestRequestsThatNeedAnEnsembleWhichIsDownKeepNoPassFromOthers(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		f.nodes[0].kill()
+		var callers sync.WaitGroup
+		for _, wait := range []time.Duration{2*c.options.StartWithin + 50*ms, ms} {
+			for range firstWindow / 2 {
+				callers.Go(func() {
+					_, err := c.Do(t.Context(), "MSET", "a", "1", "b", "2")
+					expect(t, err, ErrNotApplied)
+				})
+			}
+			time.Sleep(wait)
+			q := &c.conductors.queue
+			q.mu.Lock()
+			if q.window.inside != 0 {
+				t.Errorf("%d have a pass after %v", q.window.inside, wait)
+			}
+			q.mu.Unlock()
+		}
+		callers.Wait()
+	})
+}

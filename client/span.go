@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/mux"
 )
@@ -104,11 +105,20 @@ var errContended = ServerError("TRYAGAIN undecided: other requests across slots 
 func (b *batch) conduct(call *Call) {
 	d := &conductor{client: b.client, began: b.now, deadline: call.deadline, group: call.relay.Group, payer: call.relay.Payer, call: call}
 	call.keepsPlace = call.named.request.Pays()
-	if starts, err := b.client.conductors.queue.enter(d, b.now); err != nil {
+	if b.client.meetsOutage(call.named.request, 2*b.client.options.StartWithin) {
+		d.start(b) // That is longer than a failover, so it would only keep a pass from others.
+	} else if starts, err := b.client.conductors.queue.enter(d, b.now); err != nil {
 		call.finish(err)
 	} else if starts {
 		d.start(b)
 	}
+}
+
+// meetsOutage reports whether a request needs an ensemble that has been asked in vain for so long.
+func (c *Client) meetsOutage(r *basket.Request, atLeast time.Duration) bool {
+	isDown := c.Outage(atLeast)
+	return isDown != nil && (isDown(slot.Of(r.Key)) ||
+		slices.ContainsFunc(r.Clauses, func(clause basket.Clause) bool { return isDown(slot.Of(clause.Key)) }))
 }
 
 func (d *conductor) start(b *batch) {
@@ -131,7 +141,10 @@ func (d *conductor) renew() {
 		return
 	}
 	d.renewal.Reset(basket.RenewEvery)
-	d.proceed(&b, d.machine.Renew())
+	isStuck := d.client.meetsOutage(d.call.named.request, basket.RenewEvery/2)
+	if d.proceed(&b, d.machine.Renew()); isStuck {
+		d.client.conductors.queue.leave(&b, d, troubled)
+	}
 	b.flush()
 }
 

@@ -38,6 +38,12 @@ A model with one server (`client/window_test.go`) was a good guide to distance, 
 | Shrink by one for each call that was stuck | A failover then left a distant window a quarter of its size. It now grows by one for each instead. |
 | Double whenever a round is under the target | The mean lags behind the size, so a real queue overshot. It doubles only if the mean has not risen. |
 
+## Ensembles that are down
+
+An independent test killed three nodes of one cell, and sent 1,500 to 12,000 baskets a second to its ensembles. Those kept their passes until their deadlines. The window was lent no room, since baskets on sound ensembles still moved, and their p99 was 180 to 1,340 ms, against 15 to 31 in 0.4.0.
+
+The client already knows which ensembles have been asked in vain. A basket that needs one now gives up its pass at its next renewal, and needs none once the outage has lasted longer than a failover. In one run on a busy machine, that p99 was then 14 to 60 ms.
+
 ## Libraries that pipeline
 
 A gateway stops reading a connection that has no room, so ioredis's overload piled up in its socket and never reached the window. Payments came after their holds had ended. Timing the socket's bytes did not work, since most of the wait is in the sender's buffers. Telling the window that its line was longer than it looked refused only a seventh, since most of those requests wait for their turn in the gateway. So in "resp: refuse holds that keep a connection's payments waiting", a gateway refused holds as it read them, once their connection had lacked room for a second and had carried a payment. On two cores, at about four times the capacity, sales went from 144 a second to 528.

@@ -49,6 +49,7 @@ Bursts are the one departure from the order sent: a take may get what a later re
 | The simulator | A take went by its own vote, though an earlier one had marked after that. |
 | | A handover turned a refusal or a commit down, and the basket then won by a later release. |
 | | An earlier take's "nothing left" erased the note that a release had come. |
+| | A failover turned down the commit of a basket that checked a fan's limit, and a later release had ended that pool by its second try. It now gives up. |
 | An independent test | A pool that a take has made ends with its last claim, and checks and deletes of it changed places with that release. We had known, and thought it too rare. A vote now says when a basket relies on such a pool. |
 | | A basket gave up over a check from before a release. Another kept its refusal though an earlier release had found its claim ended. |
 | | Releases in a burst got no time for the takes that had been served before them. |

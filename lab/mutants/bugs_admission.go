@@ -79,6 +79,8 @@ var sequenceBugs = []mutant{
 		[]edit{{"protocol/admission", "p.phase == refusing && st.isShared()", "false"}}},
 	{"deprived-basket-wins", "a basket whose commit was turned down loses its units to a later one, and wins by a later release",
 		[]edit{{"protocol/admission", "earlier.place.relied || left < 0", "earlier.place.relied"}}},
+	{"passed-check-tries-again", "a basket whose commit was turned down finds its pool ended by a later release",
+		[]edit{{"protocol/admission", "st.passClaims(others)", ""}}},
 	{"refusal-out-of-turn", "a refusal is saved while an earlier basket may still find the check to pass",
 		[]edit{{"protocol/admission", "p.sleepsOn(others.nearest(st.isUnsettledRival))", "false"}}},
 	{"refusal-before-a-release", "a take is refused while an earlier release is under way",

@@ -144,3 +144,15 @@ func TestReleasesGoInABurstOnlyAmongACrowdOfTakes(t *testing.T) {
 		}
 	}
 }
+
+func TestABasketThatReliesOnAPoolsClaimsDoesNotTryAgainAfterALaterRelease(t *testing.T) {
+	s := new(scriptedSequence)
+	check, release := s.joining(t, "CAS.DO check IFEQ {p} 4"), s.joining(t, "CAS.DO release DEL {p}last")
+	check.Start()
+	check.Ask(basket.Outlook{Intent: basket.Committing, NeedsClaims: true}, false)
+	if starts, _ := release.Start(); !starts {
+		t.Fatal("the release waits for a basket that is settled")
+	}
+	check.Reopen()
+	check.expect(t, admission.GiveUp, basket.Marking, 0)
+}

@@ -341,6 +341,15 @@ func (st *stake) basketToFollow(others neighbours) *Place {
 	return nil
 }
 
+// passClaims is for a stake that starts. A release may end a pool on which an earlier basket relies, so that one must not try again.
+func (st *stake) passClaims(others neighbours) {
+	for i := 0; st.role == releases && i < len(others.earlier); i++ {
+		if earlier := &others.earlier[i]; earlier.isShared() && earlier.place.phase == committing && earlier.place.needsClaims {
+			earlier.place.relied = true
+		}
+	}
+}
+
 // beginBurst is for a stake that starts.
 func (st *stake) beginBurst(others neighbours, wakes Wakes) Wakes {
 	if st.role != releases || st.inBurst || count(others.later, isUnsettledTake) <= Crowd {

@@ -225,6 +225,7 @@ func (p *Place) Start() (starts bool, _ Wakes) {
 	for st, others := range p.stakes {
 		st.mayPass, st.mayFail, st.least, st.startedLate = false, false, unknownLeft, st.passed
 		p.behind, wakes = max(p.behind, st.rivalsAhead(others)), st.beginBurst(others, wakes)
+		st.passClaims(others)
 	}
 	return true, wakes
 }

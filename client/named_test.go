@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -91,6 +93,30 @@ func TestRequestsThatNeedAnEnsembleWhichIsDownKeepNoPassFromOthers(t *testing.T)
 				t.Errorf("%d have a pass after %v", q.window.inside, wait)
 			}
 			q.mu.Unlock()
+		}
+		callers.Wait()
+	})
+}
+
+func TestAPaymentThatFindsTheLineFullGetsThePlaceOfTheLastHold(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{MaxPending: 2})
+		f.nodes[0].inTurn("tutti.open", "-TRYAGAIN x")
+		q := &c.conductors.queue
+		q.window.inside, q.window.movedAt = q.window.size, c.now()
+		var callers sync.WaitGroup
+		ended := make(chan string, 3)
+		for _, line := range []string{"MSET a 1 b 1", "MSET a 2 b 2", "CAS.DO pay PERSIST a PERSIST b"} {
+			callers.Go(func() {
+				if _, err := c.Do(t.Context(), strings.Fields(line)...); errors.Is(err, ErrBusy) {
+					ended <- line
+				}
+			})
+			time.Sleep(ms)
+		}
+		time.Sleep(2 * tick)
+		if len(ended) != 1 || <-ended != "MSET a 2 b 2" {
+			t.Error("the last hold is not the one call that has been refused")
 		}
 		callers.Wait()
 	})

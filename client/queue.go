@@ -15,7 +15,9 @@ type spanQueue struct {
 	mu      sync.Mutex
 	window  window
 	waiting []*conductor
-	alarm   *time.Timer // nil unless it is set
+	// mayHaveHolds is false if all that wait are payments or releases.
+	mayHaveHolds bool
+	alarm        *time.Timer // nil unless it is set
 }
 
 const mostWaitingSpans = 32 << 10
@@ -24,15 +26,35 @@ const mostWaitingSpans = 32 << 10
 func (q *spanQueue) enter(d *conductor, now instant) (starts bool, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.waiting) >= min(d.client.options.MaxPending, mostWaitingSpans) || q.window.refuses(now, len(q.waiting), d.deadline-now, d.call.keepsPlace) {
+	for d.call.keepsPlace && q.mayHaveHolds && q.refuses(d, now) {
+		q.mayHaveHolds = q.refuseLastHold(&d.client.sweeper)
+	}
+	if q.refuses(d, now) {
 		return false, errBusy
 	}
 	if len(q.waiting) == 0 && q.admit(d, now) {
 		return true, nil
 	}
 	q.waiting, q.window.heldAt = append(q.waiting, d), now
+	q.mayHaveHolds = q.mayHaveHolds || !d.call.keepsPlace
 	q.setAlarm(d.client)
 	return false, nil
+}
+
+func (q *spanQueue) refuses(d *conductor, now instant) bool {
+	return len(q.waiting) >= min(d.client.options.MaxPending, mostWaitingSpans) || q.window.refuses(now, len(q.waiting), d.deadline-now, d.call.keepsPlace)
+}
+
+// refuseLastHold makes room for a payment, and reports whether it could.
+func (q *spanQueue) refuseLastHold(s *sweeper) bool {
+	for i, d := range slices.Backward(q.waiting) {
+		if !d.call.keepsPlace {
+			s.finishAt(d.call, 0, errBusy)
+			q.waiting = slices.Delete(q.waiting, i, i+1)
+			return true
+		}
+	}
+	return false
 }
 
 func (q *spanQueue) admit(d *conductor, now instant) (admitted bool) {

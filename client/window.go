@@ -77,8 +77,10 @@ const (
 func newWindow(o *Options) window {
 	slack := max(o.Quiet/2, 1)
 	// A failover leaves a line about as long as itself. A longer one would only put refusals off.
-	return window{slack: slack, longestWait: 4 * o.StartWithin, size: max(int(firstRate*slack.Seconds()), leastWindow), floor: never, target: slack, timeout: o.Timeout, heldAt: -1}
+	return window{slack: slack, longestWait: 4 * o.StartWithin, size: firstSize(slack), floor: never, target: slack, timeout: o.Timeout, heldAt: -1}
 }
+
+func firstSize(slack time.Duration) int { return max(int(firstRate*slack.Seconds()), leastWindow) }
 
 // patience returns how long calls may be made to wait for their answers.
 func (w *window) patience() time.Duration { return min(w.timeout/2, w.longestWait) }
@@ -95,7 +97,7 @@ func (w *window) needs() time.Duration { return min(w.slowest, 4*w.target)*9/8 +
 // One that confirms or releases may join a longer line than the others, and so gets their places.
 func (w *window) refuses(now instant, line int, timeout time.Duration, keepsPlace bool) bool {
 	if line == 0 && (now-w.heldAt > w.longestWait || w.inside == 0 && now-w.movedAt > w.slack) {
-		w.pressure = pressure{}
+		w.pressure, w.size = pressure{}, max(w.size, firstSize(w.slack))
 	}
 	if line == 0 || !w.flooded && w.slowRounds == 0 {
 		return false

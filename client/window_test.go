@@ -154,3 +154,11 @@ func TestAnOverloadIsServedAtTheCapacityAndTheRestRefusedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAWindowIsNoSmallerThanANewOneOnceAnOverloadIsOver(t *testing.T) {
+	w := newWindow(new(Options{}.withDefaults()))
+	w.size, w.flooded = leastWindow, true
+	if w.refuses(time.Second, 0, time.Second, false); w.limit() != firstWindow {
+		t.Errorf("it has room for %d", w.limit())
+	}
+}

@@ -24,6 +24,9 @@ One type now serves both limits. Each round, it takes the rate from Little's law
 Nobody is refused before such a try, except for a call whose time has nearly run out in line. The steps of a basket need no pass, since it has been let in once.
 
 Payments are not moved to the front of the line, because one may have to wait for an earlier hold of its connection. They may join a line eight times as long, which comes to the same once the line is kept short.
+An independent test found that a burst fills the line before then: of 5,000 buyers 30 ms away, a fifth had their payments refused, while no hold was. A payment across slots now takes the place of the last hold. Refusing all the holds that waited also saved every payment, but sold 1,486 where this sells 3,192.
+
+The same test found a window still small 10 s after an overload. Once its line has gone, it is now at least as large as a new one.
 
 ## What failed on the way
 

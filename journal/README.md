@@ -122,6 +122,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 
 | At scale | |
 |---|---|
+| [runs/release-0.5.0](runs/release-0.5.0.md) | every run of 0.5.0 beside 0.4.0 |
 | [runs/performance](runs/performance.md), [runs/scale](runs/scale.md), [runs/rehearsal](runs/rehearsal.md) | the full results before 0.2.0: beside etcd and Redis, on 1,000 nodes, and on 200 machines |
 | [freeze](freeze.md), [rebalance](rebalance.md), [rehearsal](rehearsal.md), [the fleet](the-fleet.md) | a hundred elections; 2,600 moves; 200 machines; the new data path on separate machines |
 

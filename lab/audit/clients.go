@@ -20,10 +20,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"golang.org/x/sys/unix"
 )
 
 // A value is its id, padded to a size that the id's low bits give. Reads verify every byte.
@@ -231,10 +234,17 @@ var login struct {
 	password, admin string
 }
 
+var outOfPorts sync.Once
+
+// bindNoPort leaves the choice of a port to connect, which can use one again whose last connection has closed. bind waits a minute for that.
+func bindNoPort(_, _ string, c syscall.RawConn) error {
+	return c.Control(func(fd uintptr) { must(unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)) })
+}
+
 // dialer returns a way to connect from an address of its own, directly or through the proxies.
 func dialer(from string, proxied bool) func(context.Context, string, string) (net.Conn, error) {
 	return func(ctx context.Context, _, addr string) (net.Conn, error) {
-		dialer, secure := &net.Dialer{Timeout: 2 * time.Second, LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}, login.tls != nil && nameAt(addr)[0] != 'g'
+		dialer, secure := &net.Dialer{Timeout: 2 * time.Second, LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}, Control: bindNoPort}, login.tls != nil && nameAt(addr)[0] != 'g'
 		if proxied {
 			_, port, _ := net.SplitHostPort(addr)
 			addr = "127.0.0.1:" + itoa(atoi(port)+5)
@@ -256,6 +266,9 @@ func dialFrom(from, addr string, proxied bool) *conn {
 }
 func dialNameless(from, addr string, proxied bool) *conn {
 	c, err := dialer(from, proxied)(context.Background(), "tcp", addr)
+	if errors.Is(err, syscall.EADDRINUSE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		outOfPorts.Do(func() { problem("the harness has run out of ports: %v", err) })
+	}
 	if err != nil {
 		return nil
 	}

@@ -32,7 +32,8 @@ func (s *story) upgradeFrom(binary, backup string) {
 	}
 	s.open(scenario{nodes: 5, ens: 64})
 	old, sold := s.gates[0], seats("seat", 5000)
-	need(s.sell(at(old, 5*time.Second), sold, pad[:2000]) > 0, "no seat was sold")
+	// A seat that was left would be sold after the backup, and then be missed in it.
+	need(s.sell(at(old, 5*time.Second), sold, pad[:2000]) == len(sold), "the earlier release did not sell every seat")
 	need(s.sell(at(old, 5*time.Second), seats("held", 200), "ann", "PX", "600000") > 0, "no seat was held")
 	s.require("backup", backup)
 	kill(s.nodes...)
@@ -44,6 +45,8 @@ func (s *story) upgradeFrom(binary, backup string) {
 		kill(s.nodes...)
 	}
 	start(s.nodes...)
+	out, code := s.cli(2*patience, "status", "--healthy", "--wait", "60s") // It prints the name, which the oldest releases lack.
+	expect("P122", code == 0, "in %s, the upgraded cluster is not healthy: %s", s.name, oneLine(out))
 	g := s.openGateway()
 	s.settle("P122", g, "after the upgrade")
 	s.holdsGoOn(g)

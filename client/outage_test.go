@@ -34,3 +34,14 @@ func TestAnOutageLastsUntilItsEnsembleAnswersOrIsNoLongerAsked(t *testing.T) {
 		expect("after an answer", false)
 	})
 }
+
+func TestALeaderThatFindsAKeyMarkedEndsAnOutage(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		f.nodes[0].inTurn("GET", "-TRYAGAIN x", "-TRYAGAIN undecided: x")
+		_, err := c.Do(t.Context(), "GET", "a")
+		if expect(t, err, ErrNotApplied); c.Outage(0) != nil {
+			t.Errorf("the ensemble counts as down after %v", err)
+		}
+	})
+}

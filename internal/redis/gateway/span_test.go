@@ -135,12 +135,17 @@ func TestTheEarliestBasketsGetAPoolsLastUnits(t *testing.T) {
 	c.expect(append(slices.Repeat([]string{"[1 ..."}, units), slices.Repeat([]string{"[0 2]"}, baskets-units)...)...)
 }
 
+// The node also stalls for a moment, which must not make the second basket's slot count as down.
 func TestABasketLosesNoTimeWhileEarlierOnesOfItsPoolAreServed(t *testing.T) {
 	t.Parallel()
 	l := listenAnywhere(t)
 	var firstOpens, secondOpens atomic.Int64
+	var stalls atomic.Bool
 	c := call(t, gatewayTo(t, choosy{newTestNode(l), kv.Undecided, func(r *kv.Request) bool {
 		now := time.Now().UnixNano()
+		if r.Slot == slot.Of("b") && now > firstOpens.Load()+int64(answerWithin/14) && stalls.CompareAndSwap(false, true) {
+			time.Sleep(answerWithin / 8)
+		}
 		return r.Slot == slot.Of("a") && now < firstOpens.Load() || r.Slot == slot.Of("b") && now < secondOpens.Load()
 	}}, l))
 	c.script("POOL.SET {show}pool 9 => OK")

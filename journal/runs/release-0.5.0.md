@@ -42,3 +42,28 @@ release run client offered won p50 p99 before after follow-up-p99 cpu-µs unansw
 0.5.0 3 rueidis-pool 2400 1535 15.06 34.98 39.04 49.42 27.98 2635 0 0
 0.5.0 3 rueidis-pool 3600 2138 29.71 1393.73 64.87 1622.89 985.64 2302 0 4
 ```
+
+## Single writes, reads and baskets, at bddf7877
+
+The cores waited for the host for 155, 32 and 4 s during the runs of 0.4.0, and for 71, 17 and 3 s during those of 0.5.0. Each cell has the three runs in order.
+
+| Load | Release | Hold p50 | Hold p99 | The same, first second | Read p99 | Reads/s | Wins/s | Busy cores | µs a request |
+|---|---|---|---|---|---|---|---|---|---|
+| quiet | 0.4.0 | 1.65 1.5 1.33 | 2.46 2.59 1.84 | 2.75 2.62 2.14 | 0.76 0.77 0.66 | 19197 19195 19197 | 774 769 767 | 1.8 2.16 2.13 | 89.93 108 107 |
+| quiet | 0.5.0 | 1.41 1.41 1.28 | 2.17 2.14 2.21 | 2.3 2.37 2.24 | 0.75 0.73 0.73 | 19197 19197 19197 | 771 777 771 | 1.7 1.17 1.89 | 85.34 58.78 94.45 |
+| full | 0.4.0 | 4.8 3.49 2.94 | 11.01 8.96 6.4 | 13.05 8.0 19.45 | 4.74 3.39 2.5 | 1499548 1499631 1499688 | 48870 48904 48923 | 8.28 9.14 10.1 | 5.35 5.9 6.52 |
+| full | 0.5.0 | 3.29 2.69 2.43 | 8.32 6.08 8.57 | 10.88 12.03 27.39 | 3.42 2.3 1.77 | 1499275 1499679 1499698 | 48939 48951 48956 | 8.53 9.76 9.25 | 5.51 6.3 5.97 |
+| reads | 0.4.0 | 6.08 2.91 2.4 | 12.8 6.53 4.8 | 10.75 6.59 5.25 | 4.09 3.01 2.14 | 3425919 3653475 3691177 | 7845 8346 8416 | 8.39 10.34 10.72 | 2.44 2.82 2.9 |
+| reads | 0.5.0 | 3.1 2.08 1.68 | 7.36 4.93 12.41 | 8.45 6.27 5.05 | 2.98 2.11 1.81 | 3213294 3324508 3529466 | 7377 7607 8058 | 8.81 10.06 10.62 | 2.74 3.02 3.0 |
+| writes | 0.4.0 | 6.78 6.53 6.21 | 20.22 17.66 17.92 | 38.91 35.84 35.33 | | | 284087 297112 313777 | 10.83 11.08 11.33 | 38.13 37.3 36.1 |
+| writes | 0.5.0 | 9.21 8.96 8.19 | 23.55 21.76 20.22 | 36.35 30.46 27.65 | | | 346491 360221 386960 | 12.6 12.97 12.79 | 36.36 36.01 33.07 |
+| mix | 0.4.0 | 7.49 4.86 4.74 | 23.81 16.0 15.62 | 32.26 19.45 19.45 | 7.36 5.18 5.12 | 2762750 2902060 2935770 | 89924 94612 95824 | 10.96 11.77 11.95 | 3.84 3.93 3.94 |
+| mix | 0.5.0 | 4.42 3.62 2.85 | 13.82 13.05 15.49 | 15.74 23.81 16.89 | 5.44 4.93 4.35 | 2623707 2668440 2809389 | 85677 87083 91784 | 11.2 11.55 11.82 | 4.13 4.19 4.07 |
+| quiet-baskets | 0.4.0 | 4.67 4.61 4.35 | 6.4 6.14 6.14 | 7.74 6.72 8.32 | 0.85 0.82 0.8 | 19184 19184 19184 | 683 679 686 | 5.3 5.79 5.73 | 267 291 288 |
+| quiet-baskets | 0.5.0 | 4.35 3.97 3.9 | 6.27 5.57 5.5 | 7.55 5.44 6.01 | 0.98 0.88 0.9 | 19185 19193 19185 | 675 672 675 | 5.22 4.44 5.24 | 263 223 264 |
+| baskets | 0.4.0 | 27.9 25.6 23.3 | 101 97.28 78.85 | 137 131 102 | | | 9089 9564 10087 | 10.65 11.6 11.71 | 1172 1213 1161 |
+| baskets | 0.5.0 | 37.38 35.33 35.33 | 125 123 120 | 152 150 139 | | | 9995 10338 10359 | 11.41 11.77 11.95 | 1141 1138 1153 |
+| fleet | 0.4.0 | 13.57 9.34 8.32 | 29.7 23.81 20.99 | 35.84 27.9 27.65 | 8.96 7.93 7.62 | 499433 499523 499648 | 16940 16958 16941 | 13.26 14.34 14.44 | 25.68 27.77 27.96 |
+| fleet | 0.5.0 | 7.04 7.17 7.68 | 19.71 17.41 17.15 | 26.37 21.25 20.48 | 7.68 6.33 6.01 | 499631 499517 499648 | 16966 16957 16956 | 14.01 13.81 13.53 | 27.11 26.74 26.18 |
+| fleet-writes | 0.4.0 | 17.15 14.59 13.82 | 54.78 67.58 73.73 | 92.16 100 118 | | | 128316 137083 139441 | 14.01 14.31 14.23 | 109 104 102 |
+| fleet-writes | 0.5.0 | 15.49 15.49 15.1 | 72.7 62.46 73.73 | 87.04 76.8 100 | | | 174368 184042 182842 | 14.39 14.51 14.66 | 82.51 78.83 80.21 |

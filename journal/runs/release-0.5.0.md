@@ -1,9 +1,11 @@
 # Every run of 0.5.0 beside 0.4.0
 
-[Performance](../../docs/performance.md) has the commands and the medians. The releases took turns, 0.4.0 (7d5a5695) first. No run was dropped or repeated.
+[Performance](../../docs/performance.md) has the commands and the medians. The releases took turns, 0.4.0 (7d5a5695) first. No run was dropped.
+Orders were measured twice, because the gateway's handling of overload changed after the first set. It was settled beforehand that the second would count, better or worse.
 
-## Orders, at 5d055793
+## Orders, first set, at 5d055793
 
+This gateway still refused the new holds of a connection that was behind.
 The machine's host was busy from the fourth run on. The 32 cores waited for it for 0.9, 1.5 and 69 s in all during the runs of 0.4.0, and for 1.8, 123 and 98 s during those of 0.5.0.
 A client's higher rates are left out once a sale has a p99 over 500 ms or an unanswered request, so no run reached 4,800. Times are in milliseconds.
 "Before" and "after" are the hottest show's p99 on each side of its sell-out, and 0 means that no order heard of one. Errors are attempts that failed; their kinds were not kept.
@@ -41,6 +43,49 @@ release run client offered won p50 p99 before after follow-up-p99 cpu-µs unansw
 0.5.0 3 ioredis 2400 1372 71.24 2395.39 91.25 2450.43 1002.83 2644 0 4951
 0.5.0 3 rueidis-pool 2400 1535 15.06 34.98 39.04 49.42 27.98 2635 0 0
 0.5.0 3 rueidis-pool 3600 2138 29.71 1393.73 64.87 1622.89 985.64 2302 0 4
+```
+
+## Orders, second set, at 43083a00
+
+The cores waited for the host for 2.1, 0.9 and 1.4 s during the runs of 0.4.0, and for 0.9, 0.9 and 37 s during those of 0.5.0. So the host was quieter, and not all of the gain over the first set need be the code's.
+The commonest error of 0.4.0 was `NOTAPPLIED undecided`.
+
+```
+release run client offered won p50 p99 before after follow-up-p99 cpu-µs unanswered errors
+0.4.0 1 rueidis 200 139 10.77 69.52 73.96 28.93 70.2 15641 0 0
+0.4.0 1 rueidis 2400 317 7090.02 14135.81 14084.48 0 14137.33 12877 11264 0
+0.4.0 1 ioredis 2400 314 6563.92 13118.54 13118.53 0 13162.64 13236 11533 0
+0.4.0 1 rueidis-pool 2400 1540 14.59 150.95 184.38 915.25 48.7 3005 0 0
+0.4.0 1 rueidis-pool 3600 2225 25.14 1287.34 361.67 2161.86 798.27 2597 0 224
+0.5.0 1 rueidis 200 124 5.53 8.5 9.33 7.37 8.16 11256 0 0
+0.5.0 1 rueidis 2400 1542 9.25 46.5 15.81 47.97 46.45 2794 0 0
+0.5.0 1 rueidis 3600 2105 17.92 793.47 29.05 809.14 776.82 2192 0 0
+0.5.0 1 ioredis 2400 1548 10.49 84.36 19.01 91.6 84.85 2832 0 0
+0.5.0 1 rueidis-pool 2400 1552 7.65 16.36 23.93 20.64 15.89 2834 0 0
+0.5.0 1 rueidis-pool 3600 2336 9.1 19.18 19.41 30.84 19.56 2131 0 0
+0.4.0 2 rueidis 200 122 8.76 32.2 42.74 18.26 39.38 15538 0 0
+0.4.0 2 rueidis 2400 323 6821.07 13909.94 13896.3 0 13938.79 12296 10953 0
+0.4.0 2 ioredis 2400 328 6331.94 13013.42 13018.81 0 13056.04 12915 11434 0
+0.4.0 2 rueidis-pool 2400 1505 14.05 147.99 43.75 349.89 22.21 3025 0 0
+0.4.0 2 rueidis-pool 3600 2247 22.47 1157.92 290.57 1701.31 344.46 2604 0 204
+0.5.0 2 rueidis 200 128 4.89 7.5 7.58 6.28 7.49 10596 0 0
+0.5.0 2 rueidis 2400 1544 9.77 57.29 20.84 64.67 57.88 2812 0 0
+0.5.0 2 rueidis 3600 2191 19.02 428.31 29.75 432.73 427.08 2112 0 0
+0.5.0 2 rueidis 4800 2475 280.84 2243.61 213.39 2251.44 2240.75 2061 0 0
+0.5.0 2 ioredis 2400 1544 10.75 73.14 18.51 78.69 75.1 2772 0 0
+0.5.0 2 rueidis-pool 2400 1527 7.66 14 14.38 18.86 12.88 2903 0 0
+0.5.0 2 rueidis-pool 3600 2273 9.15 31.03 37.81 29.5 31.08 2162 0 0
+0.4.0 3 rueidis 200 125 8.51 26.75 32.72 21.12 24.1 14795 0 0
+0.4.0 3 rueidis 2400 342 6973.79 13834.09 13830.22 0 13777.97 12019 11003 0
+0.4.0 3 ioredis 2400 340 6341.38 12875.5 12875.5 0 12800.65 12168 11060 0
+0.4.0 3 rueidis-pool 2400 1534 14.45 404.55 62.5 693.46 23.85 3101 0 0
+0.4.0 3 rueidis-pool 3600 2164 22.73 1283.76 222.64 2319.27 669.84 2614 0 185
+0.5.0 3 rueidis 200 127 5.57 32.75 89.19 7.14 8.41 10930 0 0
+0.5.0 3 rueidis 2400 1536 10.36 53.49 17.8 57.17 54.8 2879 0 0
+0.5.0 3 rueidis 3600 2150 19.54 506.59 34.31 529.09 510.09 2215 0 0
+0.5.0 3 ioredis 2400 1538 24.89 147.32 147.33 141.06 148.38 2551 0 0
+0.5.0 3 rueidis-pool 2400 1530 8.73 92.32 20.43 125.53 88.77 2855 0 0
+0.5.0 3 rueidis-pool 3600 2293 9.56 20.36 19.67 32.94 21.23 2115 0 0
 ```
 
 ## Single writes, reads and baskets, at bddf7877

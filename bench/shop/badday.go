@@ -40,18 +40,28 @@ type day struct {
 	*fleet
 	layout
 	client string
-	rate   int
+	// The servers should carry the first of the rates with some slack. Any others only look for their peak.
+	rates []int
 	// tags has one for each ensemble.
 	tags   [dayEnsembles]string
+	calm   report
 	missed int
 }
 
 // badDay returns an error for a wrong answer or a failure to set up, and otherwise prints a verdict for each demand.
 func (o *options) badDay(ctx context.Context) error {
 	l, known := layouts[o.layout]
-	rate, err := strconv.Atoi(o.rates)
-	if !known || dialers[o.clients] == nil || err != nil || rate < 1 {
-		return errors.New("the bad day is near or far, and takes one client and one rate, as in -bad-day near -clients rueidis -rates 8000")
+	d := &day{layout: l, client: o.clients}
+	for text := range strings.SplitSeq(o.rates, ",") {
+		rate, _ := strconv.Atoi(text)
+		d.rates = append(d.rates, rate)
+	}
+	if !known || dialers[o.clients] == nil || slices.Min(d.rates) < 1 {
+		return errors.New("the bad day is near or far, and takes one client, as in -bad-day near -clients rueidis -rates 2000,8000")
+	}
+	parts, err := d.choose(o.parts)
+	if err != nil {
+		return err
 	}
 	if isInside, err := inOwnNetwork(); !isInside {
 		return err
@@ -62,7 +72,6 @@ func (o *options) badDay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d := &day{layout: l, client: o.clients, rate: rate}
 	settings := []string{"--ensembles", strconv.Itoa(dayEnsembles), "--heal-after", healAfter.String(), "--resume-with-majority"}
 	if d.fleet, err = startFleet(ctx, o, z, append(settings, l.initArgs...)...); err != nil {
 		return err
@@ -72,13 +81,29 @@ func (o *options) badDay(ctx context.Context) error {
 		tag := fmt.Sprint("{", n, "}")
 		d.tags[slot.Ensemble(slot.Of(tag), dayEnsembles)] = tag
 	}
-	for _, part := range []func(context.Context) error{d.stock, d.sellCalmly, d.heatOneLeader, d.loseAZone, d.reboot, d.cutThePower} {
+	for _, part := range parts {
 		if err := part(ctx); err != nil {
 			return err
 		}
 	}
 	fmt.Printf("%d demands are missed, and one is not tested: that a seller's flood or quota leaves the others alone.\n", d.missed)
 	return nil
+}
+
+// allParts is the whole day.
+const allParts = "calm,peak,hot,zone,reboot,power"
+
+func (d *day) choose(names string) ([]func(context.Context) error, error) {
+	byName := map[string]func(context.Context) error{"calm": d.sellCalmly, "peak": d.findThePeak, "hot": d.heatOneLeader,
+		"zone": d.loseAZone, "reboot": d.reboot, "power": d.cutThePower}
+	parts := []func(context.Context) error{d.stock}
+	for name := range strings.SplitSeq(names, ",") {
+		if byName[name] == nil {
+			return nil, fmt.Errorf("the bad day has no part %q, but only %s", name, allParts)
+		}
+		parts = append(parts, byName[name])
+	}
+	return parts, nil
 }
 
 func (d *day) judge(demand string, met bool, format string, args ...any) {
@@ -128,13 +153,33 @@ func (d *day) judgeRecovery(ctx context.Context, demand string, since time.Time,
 	}
 }
 
-func (d *day) sellCalmly(ctx context.Context) error {
-	r, err := d.options.sell(ctx, d.cluster, d.client, d.rate, nil)
+// sell prints the figures of one sale.
+func (d *day) sell(ctx context.Context, rate int, atOpening func()) (report, error) {
+	r, err := d.options.sell(ctx, d.cluster, d.client, rate, atOpening)
 	if err == nil {
-		d.judge("orders", r.Won >= wantedWins && r.Unanswered == 0, "%d won a second, of %d; %d unanswered; %d µs", r.Won, wantedWins, r.Unanswered, r.MicrosPerRequest)
-		d.judge("their p99", r.HoldP99 <= d.p99, "%.0f ms, of %.0f; p50 %.0f", r.HoldP99, d.p99, r.HoldP50)
+		fmt.Println("      ", r)
+	}
+	return r, err
+}
+
+func (d *day) sellCalmly(ctx context.Context) (err error) {
+	if d.calm, err = d.sell(ctx, d.rates[0], nil); err == nil {
+		d.judge("the p99 of winning orders", d.calm.HoldP99 <= d.p99 && d.calm.Unanswered == 0, "%.0f ms, of %.0f", d.calm.HoldP99, d.p99)
 	}
 	return err
+}
+
+func (d *day) findThePeak(ctx context.Context) error {
+	most := d.calm.Won
+	for _, rate := range d.rates[1:] {
+		r, err := d.sell(ctx, rate, nil)
+		if err != nil {
+			return err
+		}
+		most = max(most, r.Won)
+	}
+	d.judge("orders", most >= wantedWins, "%d won a second, of %d", most, wantedWins)
+	return nil
 }
 
 // heatOneLeader reads eight rows that share one, until no node leads over two of them.
@@ -170,7 +215,7 @@ func (d *day) heatOneLeader(ctx context.Context) error {
 }
 
 func (d *day) loseAZone(ctx context.Context) error {
-	r, err := d.options.sell(ctx, d.cluster, d.client, d.rate, func() {
+	r, err := d.sell(ctx, d.rates[0], func() {
 		time.AfterFunc(d.options.length/2, func() { d.isCut[lostZone].Store(true) })
 	})
 	overloaded := 0

@@ -25,6 +25,7 @@ import (
 type options struct {
 	tutti, devArgs, dir, relay string
 	clients, rates, layout     string
+	parts                      string
 	nodes, port, seats         int
 	length, settle             time.Duration
 	serverCores, loadCores     cores.Set
@@ -53,6 +54,7 @@ func main() {
 	flag.BoolVar(&o.turnAway, "turn-away", false, "have a fan leave if her hold is not applied, as in an overload, and try every rate")
 	flag.BoolVar(&o.asJSON, "json", false, "print each result as a line of JSON")
 	flag.StringVar(&o.layout, "bad-day", "", "play the bad day instead, with zones that are `near or far`; it needs root")
+	flag.StringVar(&o.parts, "parts", allParts, "the parts of the bad day to play, in turn")
 	flag.IntVar(&o.seats, "seats", 12_000_000, "how many seats the bad day's fleet has sold before")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -27,8 +27,9 @@ type Span struct {
 	Group  int
 	Payer  uint32
 	Sender Sender
-	// Usher may be nil.
-	Usher Usher
+	// Usher and Stages may be nil.
+	Usher  Usher
+	Stages *Stages
 }
 
 // Span makes c a call that passes such a command on. Its result is Reply.
@@ -39,7 +40,10 @@ func (c *Call) Span(s Span) {
 	if request.Room = min(s.Room, basket.MaxRoom); s.Sender != nil {
 		request.Caller = s.Sender.Caller()
 	}
-	c.named = &named{request: &request, several: s.Several, usher: s.Usher}
+	c.named = &named{request: &request, several: s.Several, usher: s.Usher, stages: s.Stages}
+	if s.Stages != nil {
+		s.Stages.counted = 0
+	}
 }
 
 // CallOff has a Span that is under way end as soon as its outcome is final. The call must not be used for another.
@@ -86,6 +90,7 @@ type stepCall struct {
 	Call
 	basket.Step
 	conductor *conductor
+	startedAt instant
 }
 
 var spareSteps sync.Pool
@@ -206,7 +211,7 @@ func (d *conductor) callFor(step basket.Step, whole *Call, sender Sender, now in
 		s = new(stepCall)
 		s.Done = func(*Call) { s.conductor.ended(s) }
 	}
-	s.Step, s.conductor = step, d
+	s.Step, s.conductor, s.startedAt = step, d, now
 	s.describe(kindStep, step.Writes, string(step.Args[0]))
 	for _, arg := range step.Args[1:] {
 		addArg(&s.Call, arg)
@@ -228,7 +233,7 @@ func (d *conductor) callFor(step basket.Step, whole *Call, sender Sender, now in
 }
 
 func (s *stepCall) start(b *batch) {
-	switch {
+	switch s.startedAt = b.now; {
 	case s.isCancelled():
 		s.finish(timeout(ErrNotApplied, nil))
 	case s.After > 0:
@@ -253,6 +258,9 @@ func (d *conductor) ended(s *stepCall) {
 	}
 	d.rerouted = d.rerouted || s.firstLeader != nil && s.firstLeader != d.client.routes.Load().of(s.slot).node
 	d.paused = d.paused || s.pauses > 0
+	if d.call != nil {
+		d.call.named.stages.note(&s.Step, s.startedAt-d.began, b.now-d.began)
+	}
 	steps := d.machine.Handle(s.Step, reply, b.now-d.began)
 	s.whole = nil
 	if s.Step, s.conductor, s.values, s.relay = (basket.Step{}), nil, nil, (Relay{}); cap(s.request) <= ordinaryBytes {

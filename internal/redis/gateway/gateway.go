@@ -72,6 +72,7 @@ type Gateway struct {
 	mirrors   *mirrors
 	fence     admission.Fence
 	sources   sources
+	spanTimes spanTimes
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
 

@@ -108,6 +108,7 @@ func (g *Gateway) metrics(health *clusterHealth) http.Handler {
 		if g.cfg.Expiry != nil {
 			m.Gauge("certificate_expiry_timestamp_seconds", "When the gateway's certificate ends.", float64(g.cfg.Expiry().Unix()))
 		}
+		g.spanTimes.report(m)
 		g.front.Stats().Report(m)
 	})
 }

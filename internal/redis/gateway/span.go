@@ -35,6 +35,7 @@ type span struct {
 	verdict admission.Verdict
 	// review is nil unless the call is under way. It is under the caller's lock.
 	review *time.Timer
+	stages client.Stages
 }
 
 // valueCopies is how often a value is held on its way to the reply.
@@ -96,7 +97,7 @@ func (s *span) start() {
 		s.HeldUp()
 		c.gateway.awaitFence(f.Ticket, deadline, s.startAfter)
 	default:
-		s.call.Span(client.Span{Request: *s.request, Several: s.several, Room: s.room, Sender: s, Usher: s,
+		s.call.Span(client.Span{Request: *s.request, Several: s.several, Room: s.room, Sender: s, Usher: s, Stages: &s.stages,
 			Payer: c.payer, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
 		s.watch(cluster)
 		cluster.Start(&s.call)
@@ -160,6 +161,7 @@ func (s *span) ended() {
 	f, err := s.command, s.call.Err
 	switch refusal := nodeError(err); {
 	case err == nil:
+		s.caller.gateway.spanTimes.observe(s, s.caller.gateway.cfg.Log)
 		s.caller.detours.remove(s)
 		s.caller.reply(f, wire.Encode(f.RESP3, func(out *wire.Output) { writeSpanned(out, s.call.Reply) }))
 	case errors.Is(err, client.ErrUnknown) && refusal != nil && refusal.Code == wire.Lost:

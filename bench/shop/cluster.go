@@ -51,7 +51,15 @@ func (c cluster) dial(ctx context.Context, name string) (sender, error) {
 	}, nil
 }
 
+// runningCluster is one that somebody else has started, so its cores are not known.
+func runningCluster(o *options) *cluster {
+	return &cluster{node: o.addr, gateway: o.gateway, gateways: []string{o.gateway}, relay: o.relay, stop: func() {}}
+}
+
 func startCluster(ctx context.Context, o *options) (*cluster, error) {
+	if o.gateway != "" {
+		return runningCluster(o), nil
+	}
 	dir, err := os.MkdirTemp(o.dir, "tutti-shop-")
 	if err != nil {
 		return nil, err

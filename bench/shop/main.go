@@ -26,10 +26,15 @@ type options struct {
 	tutti, devArgs, dir, relay string
 	clients, rates, layout     string
 	parts                      string
+	gateway, addr, trace       string
+	sellers, listen            string
+	sellOut                    bool
 	nodes, port, seats         int
 	length, settle             time.Duration
 	serverCores, loadCores     cores.Set
 	watch, turnAway, asJSON    bool
+	// team is nil unless sellers are named.
+	team sellers
 }
 
 // grace is how long the last requests have to be answered. A client whose hold p99 passes hopeless gets no higher rate.
@@ -51,27 +56,48 @@ func main() {
 	flag.Var(&o.serverCores, "server-cpus", "cores for the nodes and the gateway, such as 0-15")
 	flag.Var(&o.loadCores, "load-cpus", "cores for the shop")
 	flag.BoolVar(&o.watch, "watch", true, "have a seat map follow the sale")
+	flag.BoolVar(&o.sellOut, "sell-out", true, "have the hottest show sell out at about half time")
 	flag.BoolVar(&o.turnAway, "turn-away", false, "have a fan leave if her hold is not applied, as in an overload, and try every rate")
 	flag.BoolVar(&o.asJSON, "json", false, "print each result as a line of JSON")
 	flag.StringVar(&o.layout, "bad-day", "", "play the bad day instead, with zones that are `near or far`; it needs root")
 	flag.StringVar(&o.parts, "parts", allParts, "the parts of the bad day to play, in turn")
 	flag.IntVar(&o.seats, "seats", 12_000_000, "how many seats the bad day's fleet has sold before")
+	flag.StringVar(&o.gateway, "gateway", "", "start no cluster, but use the one behind the gateway at this `address`")
+	flag.StringVar(&o.addr, "addr", "", "with -gateway, the cluster's own `address`, for the client go")
+	flag.StringVar(&o.sellers, "sellers", "", "with -gateway, have the sellers at these comma-separated `addresses` send the orders")
+	flag.StringVar(&o.listen, "listen", "", "with -gateway, be a seller at this `address`, which is open to all, for one run of -sellers")
+	flag.StringVar(&o.trace, "trace", "", "add a line to this `file` for each hold that this process sends")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	err := o.loadCores.PinSelf()
-	if err == nil && o.layout != "" {
-		err = o.badDay(ctx)
-	}
-	for name := range strings.SplitSeq(o.clients, ",") {
-		if err == nil && o.layout == "" {
-			err = o.try(ctx, name)
-		}
-	}
-	if err != nil {
+	if err := o.run(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "shop:", err)
 		os.Exit(1)
 	}
+}
+
+func (o *options) run(ctx context.Context) (err error) {
+	switch {
+	case o.gateway == "" && o.sellers+o.listen+o.addr != "":
+		return errors.New("-sellers, -listen and -addr need -gateway")
+	case o.gateway != "" && o.layout != "":
+		return errors.New("the bad day starts a cluster of its own, so it takes no -gateway")
+	case o.gateway == "":
+		err = o.loadCores.PinSelf()
+	case o.sellers != "":
+		o.team, err = dialSellers(ctx, strings.Split(o.sellers, ","))
+	case o.listen != "":
+		return o.sellForOffice(ctx)
+	}
+	if err == nil && o.layout != "" {
+		return o.badDay(ctx)
+	}
+	for name := range strings.SplitSeq(o.clients, ",") {
+		if err == nil {
+			err = o.try(ctx, name)
+		}
+	}
+	return err
 }
 
 // try has one client sell at each rate.
@@ -90,13 +116,15 @@ func (o *options) try(ctx context.Context, name string) error {
 			return fmt.Errorf("%q is not a number of orders a second", text)
 		}
 		r, err := o.sell(ctx, c, name, rate, nil)
+		switch {
+		case r.Client == "": // The sale never began.
+		case o.asJSON:
+			json.NewEncoder(os.Stdout).Encode(r)
+		default:
+			fmt.Println(r)
+		}
 		if err != nil {
 			return fmt.Errorf("%s at %d a second: %w", name, rate, err)
-		}
-		if o.asJSON {
-			json.NewEncoder(os.Stdout).Encode(r)
-		} else {
-			fmt.Println(r)
 		}
 		if !o.turnAway && (r.Unanswered > 0 || r.HoldP99 > float64(hopeless.Milliseconds())) {
 			break
@@ -114,7 +142,8 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, a
 		return r, err
 	}
 	defer office.Close()
-	s := &sale{plan: newPlan(rand.New(rand.NewPCG(rand.Uint64(), 0)), rate, o.length), turnsAway: o.turnAway}
+	terms := Terms{Seed: rand.Uint64(), Rate: rate, Length: o.length, SellOut: o.sellOut, TurnAway: o.turnAway}
+	s := terms.newSale()
 	for show, capacity := range s.capacities {
 		if err := office.Do(ctx, office.B().Arbitrary("POOL.SET", s.pool(show), strconv.Itoa(capacity)).Build()).Error(); err != nil {
 			return r, err
@@ -130,10 +159,12 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, a
 
 	selling, closeDoors := context.WithTimeout(ctx, o.length+grace)
 	defer closeDoors()
-	if s.send, err = c.dial(selling, name); err != nil {
-		return r, err
+	if o.team != nil {
+		err = o.team.prepare(terms, name)
+	} else {
+		err = s.connect(selling, c, name)
 	}
-	if _, err := s.send(selling, "POOL.GET", s.pool(0)); err != nil {
+	if err != nil {
 		return r, err
 	}
 	seats.takeAges()
@@ -141,7 +172,15 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, a
 	if atOpening != nil {
 		atOpening()
 	}
-	s.run(selling)
+	if o.team != nil {
+		err = o.team.play(s, o.length)
+	} else {
+		s.run(selling, time.Now())
+		err = s.trace(o.trace)
+	}
+	if err != nil {
+		return r, err
+	}
 	r = s.report(o.length, c.busy()-before)
 	r.Client, r.Offered, r.MapAgeP99 = name, rate, quantile(seats.takeAges(), 0.99)
 
@@ -152,6 +191,7 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, a
 		wait += 2 * time.Second
 	}
 	sleep(ctx, wait)
+	s.allowForSkew()
 	present, err := s.audit(ctx, office)
 	if err != nil || !o.watch {
 		return r, err

@@ -88,8 +88,9 @@ func newPlan(random *rand.Rand, perSecond int, length time.Duration) *plan {
 	return p
 }
 
-func (p *plan) pool(show int) string { return fmt.Sprintf("%s:pool:{%[1]s.%d}", p.name, show) }
-func (p *plan) limit(fan int) string { return fmt.Sprintf("%s:limit:{%[1]s.f%d}", p.name, fan) }
+func (p *plan) pool(show int) string    { return fmt.Sprintf("%s:pool:{%[1]s.%d}", p.name, show) }
+func (p *plan) limit(fan int) string    { return fmt.Sprintf("%s:limit:{%[1]s.f%d}", p.name, fan) }
+func (p *plan) holdKey(o *order) string { return p.name + ":hold:" + o.id }
 func (p *plan) claims(o *order) []string {
 	return []string{p.pool(o.show) + ":" + o.id, p.limit(o.fan) + ":" + o.id}
 }
@@ -98,7 +99,7 @@ func (p *plan) claims(o *order) []string {
 const poolClause, limitClause = 2*seatsPerOrder + 1, 2*seatsPerOrder + 2
 
 func (p *plan) holdCommand(o *order) []string {
-	words, ms, claims := []string{"CAS.DO", p.name + ":hold:" + o.id}, fmt.Sprint(holdTime.Milliseconds()), p.claims(o)
+	words, ms, claims := []string{"CAS.DO", p.holdKey(o)}, fmt.Sprint(holdTime.Milliseconds()), p.claims(o)
 	for _, seat := range o.seats {
 		words = append(words, "IFVER", seat, "0")
 	}

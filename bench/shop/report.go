@@ -1,16 +1,22 @@
 package main
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"time"
 )
 
 // A report is the figures of one sale. Times are in milliseconds, and count from when each request fell due.
 type report struct {
-	Client  string `json:"client"`
-	Offered int    `json:"offered_per_s"`
+	Client  string    `json:"client"`
+	Offered int       `json:"offered_per_s"`
+	Began   time.Time `json:"began"`
+	// Skew is how far the clocks of several sellers may have been out. The check cannot see a wrong answer that this would explain.
+	Skew float64 `json:"skew,omitempty"`
 	// Won counts the holds that were answered while orders were still arriving.
 	Won int `json:"won_per_s"`
 	// Sold counts those of them that have been paid for, and TurnedAway the holds whose fans have left.
@@ -41,12 +47,33 @@ func quantile(times []time.Duration, q float64) float64 {
 		return 0
 	}
 	slices.Sort(times)
-	return math.Round(times[int(q*float64(len(times)-1))].Seconds()*1e5) / 100
+	return milliseconds(times[int(q*float64(len(times)-1))])
+}
+
+func milliseconds(d time.Duration) float64 { return math.Round(d.Seconds()*1e5) / 100 }
+
+// trace adds to a file, if one is named. A line has a hold's request key and show; when it fell due, was sent and was answered,
+// in Unix microseconds; and its reply.
+func (s *sale) trace(path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriter(file)
+	at := func(d time.Duration) int64 { return s.began.Add(d).UnixMicro() }
+	for i := range s.orders {
+		o := &s.orders[i]
+		fmt.Fprintln(w, s.holdKey(o), o.show, at(o.hold.due), at(o.hold.sent), at(o.hold.answered), o.hold.reply)
+	}
+	return errors.Join(w.Flush(), file.Close())
 }
 
 func (s *sale) report(length, cpu time.Duration) report {
 	var wins, refusals, followUps, before, after, lags, departures []time.Duration
-	r, soldOut, wonInTime, sold := report{Errors: s.errors}, false, 0, 0
+	r, soldOut, wonInTime, sold := report{Began: s.began, Skew: milliseconds(s.skew), Errors: s.errors}, false, 0, 0
 	for i := range s.orders {
 		o := &s.orders[i]
 		switch hold := &o.hold; {

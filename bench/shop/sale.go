@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +26,22 @@ func (c *call) refused() bool         { return len(c.reply) == 2 && c.reply[0] =
 func (c *call) inDoubt() bool         { return c.sent != 0 && len(c.reply) == 0 && !c.turnedAway }
 func (c *call) waited() time.Duration { return c.answered - c.due }
 
+// Terms is all that a sale is drawn from, so that several machines can draw the same one.
+type Terms struct {
+	Seed              uint64
+	Rate              int
+	Length            time.Duration
+	SellOut, TurnAway bool
+}
+
+func (t Terms) newSale() *sale {
+	p := newPlan(rand.New(rand.NewPCG(t.Seed, 0)), t.Rate, t.Length)
+	if !t.SellOut {
+		p.capacities[0] = len(p.orders)
+	}
+	return &sale{plan: p, turnsAway: t.TurnAway}
+}
+
 // A sale plays a plan.
 type sale struct {
 	*plan
@@ -36,14 +53,24 @@ type sale struct {
 	mu sync.Mutex
 	// errors counts the copies that failed, by the first words of their errors.
 	errors map[string]int
+	// skew is how far the times of its calls may be out, since other machines have measured them.
+	skew time.Duration
 }
 
 func (s *sale) now() time.Duration { return time.Since(s.began) }
 
+// connect gives the sale a sender, which lasts as long as ctx.
+func (s *sale) connect(ctx context.Context, c *cluster, client string) (err error) {
+	if s.send, err = c.dial(ctx, client); err == nil {
+		_, err = s.send(ctx, "POOL.GET", s.pool(0))
+	}
+	return err
+}
+
 // run returns once every order is over, or ctx has ended.
-func (s *sale) run(ctx context.Context) {
+func (s *sale) run(ctx context.Context, opens time.Time) {
 	var fans sync.WaitGroup
-	s.began, s.errors = time.Now(), map[string]int{}
+	s.began, s.errors = opens, map[string]int{}
 	for i := range s.orders {
 		o := &s.orders[i]
 		if early := o.hold.due - s.now(); early > 0 && !sleep(ctx, early) {

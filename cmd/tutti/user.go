@@ -17,8 +17,8 @@ import (
 )
 
 func userCommand() *cobra.Command {
-	return groupCommand("user", "Manage named users, each with a role and key prefixes",
-		addUserCommand(), rotateUserCommand(), revokeUserCommand(), listUsersCommand())
+	return groupCommand("user", "Manage named users, each with a role, key prefixes and limits",
+		addUserCommand(), setUserCommand(), rotateUserCommand(), revokeUserCommand(), listUsersCommand())
 }
 
 func addUserCommand() *cobra.Command {
@@ -30,6 +30,7 @@ func addUserCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&user.Role, "role", "", "read, write or admin")
 	cmd.Flags().StringArrayVar(&user.Prefixes, "prefix", nil, "confine the user to keys that start with this `text`; repeat the flag for more (default: all keys)")
+	limitFlags(cmd, &user)
 	cmd.MarkFlagRequired("role")
 	return passwordCommand(cmd, func(o operate.Operator, ctx context.Context, name, password string) error {
 		user.Name, user.Role = name, strings.ToLower(user.Role)
@@ -40,6 +41,32 @@ func addUserCommand() *cobra.Command {
 			user.Prefixes[i] = prefixOf(prefix)
 		}
 		return o.AddUser(ctx, user, password)
+	})
+}
+
+func limitFlags(cmd *cobra.Command, user *admin.User) {
+	cmd.Flags().Var((*byteSize)(&user.MaxMemory), "max-memory", "refuse growth once the keys under the user's prefixes take this much, such as 2GiB, with each counted once; 0 is no limit")
+	cmd.Flags().Int64Var(&user.MaxWrites, "max-writes", 0, "refuse writes beyond this `number` a second in the whole cluster, but never a delete, a confirm or a release; 0 is no limit")
+}
+
+func setUserCommand() *cobra.Command {
+	var user admin.User
+	cmd := &cobra.Command{
+		Use:     "set NAME",
+		Short:   "Change a user's limits; one that is not given stays as it is",
+		Example: "  tutti user set arena --max-memory 4GiB --max-writes 20000",
+		Args:    cobra.ExactArgs(1),
+	}
+	limitFlags(cmd, &user)
+	cmd.MarkFlagsOneRequired("max-memory", "max-writes")
+	ifGiven := func(flag string, value *int64) *int64 {
+		if cmd.Flags().Changed(flag) {
+			return value
+		}
+		return nil
+	}
+	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, args []string) error {
+		return o.SetLimits(ctx, args[0], ifGiven("max-memory", &user.MaxMemory), ifGiven("max-writes", &user.MaxWrites))
 	})
 }
 
@@ -105,7 +132,7 @@ func revokeUserCommand() *cobra.Command {
 }
 
 func listUsersCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "List the users, with their rights and the numbers of their passwords", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "list", Short: "List the users, with their rights, what they use, and the numbers of their passwords", Args: cobra.NoArgs}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, _ []string) error { return o.ListUsers(ctx, *asJSON) })
 }

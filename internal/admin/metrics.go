@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/node"
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quota"
 )
 
 func (s *Server) metrics() http.Handler { return metric.Handler(s.collect) }
@@ -32,6 +33,7 @@ func (s *Server) collect(m metric.Sink) {
 	if n != nil {
 		reportProtocol(m, n)
 		reportPeers(m, n)
+		reportUsers(m, n.Statements())
 		state, confirmed := s.metadata()
 		reportMetadata(m, state, confirmed)
 		s.front.Stats().Report(m)
@@ -81,6 +83,18 @@ func reportPeers(m metric.Sink, n *node.Node) {
 	m.Gauge("full", "Whether growth is refused, for want of memory or of disk space.", metric.Truth(s.Full))
 	m.Gauge("set_aside", "Whether the node is kept from leading because it is stuck or slow, or lately was.", metric.Truth(s.Aside != ""))
 	m.Gauge("disk_stalled", "Whether a sync is overdue.", metric.Truth(s.DiskStalled))
+}
+
+func reportUsers(m metric.Sink, all []quota.Statement) {
+	for _, s := range all {
+		m.Gauge("user_memory_bytes", "Memory that a user's keys take in the whole cluster, with each counted once.", float64(s.Memory), "user", s.Name)
+		m.Gauge("user_max_memory_bytes", "A user's --max-memory; 0 is no limit.", float64(s.Limits.Memory), "user", s.Name)
+		m.Gauge("user_max_writes", "A user's --max-writes; 0 is no limit.", float64(s.Writes), "user", s.Name)
+		m.Counter("user_writes_total", "A user's requests that have changed something, among those that this node has led.", s.Written, "user", s.Name)
+		for reason, count := range s.Refused {
+			m.Counter("user_refusals_total", "A user's writes that this node has refused for a limit.", count, "user", s.Name, "limit", quota.Reason(reason).String())
+		}
+	}
 }
 
 func reportMetadata(m metric.Sink, state *meta.State, confirmed bool) {

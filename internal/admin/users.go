@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net/http"
 	"reflect"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
@@ -44,6 +46,18 @@ type User struct {
 	Prefixes []string `json:"prefixes,omitempty"`
 	// Passwords has their numbers, oldest first.
 	Passwords []int `json:"passwords,omitempty"`
+	// MaxMemory and MaxWrites are its quota.Limits.
+	MaxMemory int64 `json:"max_memory,omitzero"`
+	MaxWrites int64 `json:"max_writes,omitzero"`
+	// Use is nil unless it is being counted.
+	Use *Use `json:"use,omitempty"`
+}
+
+// Use is what a user takes of the whole cluster.
+type Use struct {
+	Memory int64 `json:"memory"`
+	// Writes is for a second.
+	Writes int64 `json:"writes"`
 }
 
 // Named returns a user, or why there is none.
@@ -58,6 +72,7 @@ func (u *Users) Named(name string) (User, error) {
 const (
 	AddUser         Verb = "add-user"
 	AddPassword     Verb = "add-password"
+	SetLimits       Verb = "set-limits"
 	RevokePasswords Verb = "revoke-passwords"
 	RevokeUser      Verb = "revoke-user"
 )
@@ -68,6 +83,9 @@ type UserChange struct {
 	// User has the rights for AddUser, and the passwords that are to go for RevokePasswords.
 	User User              `json:"user"`
 	Hash meta.PasswordHash `json:"hash,omitzero"`
+	// MaxMemory and MaxWrites are for SetLimits, which leaves alone one that is nil.
+	MaxMemory *int64 `json:"max_memory,omitempty"`
+	MaxWrites *int64 `json:"max_writes,omitempty"`
 	// Seen is the Users.Revision that the operator saw.
 	Seen meta.Revision `json:"seen,string"`
 	// Confirm is for a repeat that must change nothing, since an earlier copy may have been carried out: see root.ErrSuperseded.
@@ -82,7 +100,8 @@ func (c UserChange) LogValue() slog.Value {
 
 func (c UserChange) forRoot() root.Command {
 	change := map[Verb]root.UserChange{
-		AddUser:         root.AddUser(c.User.Role, c.User.Prefixes, c.Hash),
+		AddUser:         root.AddUser(c.User.Role, c.User.Prefixes, quota.Limits{Memory: c.User.MaxMemory, Writes: c.User.MaxWrites}, c.Hash),
+		SetLimits:       root.SetLimits(c.MaxMemory, c.MaxWrites),
 		AddPassword:     root.AddPassword(c.Hash),
 		RevokePasswords: root.RevokePasswords(c.User.Passwords),
 		RevokeUser:      root.RevokeUser,
@@ -108,7 +127,7 @@ func usersOf(state *meta.State) *Users {
 	record := state.Users.Copy()
 	list := &Users{Cluster: state.Cluster.ID, Revision: record.Revision, Users: []User{}}
 	for _, u := range record.All {
-		user := User{Name: u.Name, Role: u.Role, Prefixes: u.Prefixes}
+		user := User{Name: u.Name, Role: u.Role, Prefixes: u.Prefixes, MaxMemory: u.Limits.Memory, MaxWrites: u.Limits.Writes}
 		for _, p := range u.Passwords {
 			user.Passwords = append(user.Passwords, p.Number)
 		}
@@ -118,7 +137,17 @@ func usersOf(state *meta.State) *Users {
 }
 
 // users needs no root.
-func (s *Server) users(*http.Request) (*Users, error) { return usersOf(s.node.Load().Meta()), nil }
+func (s *Server) users(*http.Request) (*Users, error) {
+	n := s.node.Load()
+	list, uses := usersOf(n.Meta()), map[string]*Use{}
+	for _, s := range n.Statements() {
+		uses[s.Name] = &Use{s.Memory, int64(math.Round(s.Rate))}
+	}
+	for i := range list.Users {
+		list.Users[i].Use = uses[list.Users[i].Name]
+	}
+	return list, nil
+}
 
 // latestUsers has all that the root had decided when it was asked.
 func (s *Server) latestUsers(r *http.Request) (*Users, error) {

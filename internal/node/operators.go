@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/protocol/root"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -116,6 +117,11 @@ func locked[T any](n *Node, f func() T) T {
 	n.lock()
 	defer n.unlockQuietly()
 	return f()
+}
+
+// Statements returns what each user takes, or nothing if that is not being counted.
+func (n *Node) Statements() []quota.Statement {
+	return locked(n, func() []quota.Statement { return core.Statements(n.core) })
 }
 
 // Holdings counts what the node stores.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
@@ -14,7 +15,7 @@ func TestARevocationOutlastsALateCopyARestartAndTheLossOfTheRoot(t *testing.T) {
 	t.Parallel()
 	tell(t, calm(5, 5), func(s *story) {
 		s.settle()
-		add := root.AddUser("write", []string{"seat:"}, meta.PasswordHash{1})
+		add := root.AddUser("write", []string{"seat:"}, quota.Limits{}, meta.PasswordHash{1})
 		change := func(name string, how root.UserChange) root.Command {
 			return root.ChangeUser(s.latest.Users.Copy().Revision, name, how)
 		}
@@ -27,7 +28,7 @@ func TestARevocationOutlastsALateCopyARestartAndTheLossOfTheRoot(t *testing.T) {
 		addAnn, founder, away := change("ann", add), s.nodes[0], s.nodes[1]
 		s.order(addAnn)
 		ann := root.Caller{Role: "write", Password: meta.PasswordHash{1}}
-		s.order(ann.Gives(change("bob", root.AddUser("write", nil, meta.PasswordHash{2}))))
+		s.order(ann.Gives(change("bob", root.AddUser("write", nil, quota.Limits{}, meta.PasswordHash{2}))))
 		away.crash()
 		s.await("the root has a leader", func() bool { return s.leader(quorum.Root) != nil })
 		s.order(change("ann", root.RevokeUser))

@@ -67,9 +67,11 @@ type Settings struct {
 // User is a named user without its passwords. A reader may make a backup, and must get no hash; and a restore must not
 // bring back a password that has since been revoked.
 type User struct {
-	Name     string   `json:"name"`
-	Role     string   `json:"role"`
-	Prefixes []string `json:"prefixes,omitempty"`
+	Name      string   `json:"name"`
+	Role      string   `json:"role"`
+	Prefixes  []string `json:"prefixes,omitempty"`
+	MaxMemory int64    `json:"max_memory,omitzero"`
+	MaxWrites int64    `json:"max_writes,omitzero"`
 }
 
 // File describes the keys of one ensemble.

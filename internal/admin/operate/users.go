@@ -9,6 +9,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/network/auth"
@@ -22,15 +24,19 @@ func (o Operator) users(ctx context.Context, latest bool) (*admin.Users, error) 
 
 // changeUser returns the user as it is afterwards, which is zero if it is gone.
 func (o Operator) changeUser(ctx context.Context, verb admin.Verb, user admin.User, password string) (admin.User, error) {
+	return o.makeChange(ctx, admin.UserChange{Verb: verb, User: user}, password)
+}
+
+func (o Operator) makeChange(ctx context.Context, change admin.UserChange, password string) (admin.User, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	after, err := o.Client.ChangeUser(ctx, admin.UserChange{Verb: verb, User: user}, password)
+	after, err := o.Client.ChangeUser(ctx, change, password)
 	if err != nil {
 		return admin.User{}, err
 	}
 	mayRun := slices.DeleteFunc(slices.Clone(after.Unheard), func(name string) bool { return slices.Contains(after.Stopped, name) })
 	switch {
-	case verb.Revokes() && len(mayRun) > 0:
+	case change.Verb.Revokes() && len(mayRun) > 0:
 		return admin.User{}, fmt.Errorf("the revocation is saved, but these nodes have not confirmed it, and may accept what was revoked until they are back in touch: %s. "+
 			"Reconnect them, or make sure that they are off. There is no need to revoke again", strings.Join(mayRun, ", "))
 	case len(after.Stopped) > 0:
@@ -38,7 +44,7 @@ func (o Operator) changeUser(ctx context.Context, verb admin.Verb, user admin.Us
 	case len(after.Unheard) > 0:
 		o.say("These nodes may not have heard, and go by the earlier users until they are back in touch: %s.", strings.Join(after.Unheard, ", "))
 	}
-	user, _ = after.Named(user.Name)
+	user, _ := after.Named(change.User.Name)
 	return user, nil
 }
 
@@ -48,8 +54,33 @@ func (o Operator) AddUser(ctx context.Context, user admin.User, password string)
 	if err == nil {
 		o.say("%s has the role %s, on %s.", user.Name, user.Role, keysOf(user))
 	}
+	if user.MaxMemory > 0 || user.MaxWrites > 0 {
+		o.sayLimits(user)
+	}
 	return err
 }
+
+// SetLimits changes those of a user's limits that are not nil.
+func (o Operator) SetLimits(ctx context.Context, name string, memory, writes *int64) error {
+	user, err := o.makeChange(ctx, admin.UserChange{Verb: admin.SetLimits, User: admin.User{Name: name}, MaxMemory: memory, MaxWrites: writes}, "")
+	if err == nil {
+		o.sayLimits(user)
+	}
+	return err
+}
+
+func (o Operator) sayLimits(user admin.User) {
+	memory, writes := "any amount of memory", "any number of writes"
+	if user.MaxMemory > 0 {
+		memory = size(user.MaxMemory) + " of memory"
+	}
+	if user.MaxWrites > 0 {
+		writes = count(int(user.MaxWrites), "write")
+	}
+	o.say("%s may have %s, and make %s a second.", user.Name, memory, writes)
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
 
 // RotatePassword gives a user one more password.
 func (o Operator) RotatePassword(ctx context.Context, name, password string) error {
@@ -119,11 +150,29 @@ func (o Operator) ListUsers(ctx context.Context, asJSON bool) error {
 		return json.NewEncoder(o.Out).Encode(list.Users)
 	}
 	table := tabwriter.NewWriter(o.Out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "USER\tROLE\tPASSWORD NUMBERS\tKEYS")
+	fmt.Fprintln(table, "USER\tROLE\tPASSWORD NUMBERS\tMEMORY\tWRITES/S\tKEYS")
 	for _, user := range list.Users {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", user.Name, user.Role, numbersOf(user), keysOf(user))
+		memory, writes := useOf(user)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", user.Name, user.Role, numbersOf(user), memory, writes, keysOf(user))
 	}
-	return table.Flush()
+	if err = table.Flush(); err == nil && slices.ContainsFunc(list.Users, func(u admin.User) bool { return u.Use == nil && u.Role != auth.Read.String() }) {
+		o.say("What a user takes is counted once it has a limit, or another user may write too.")
+	}
+	return err
+}
+
+func useOf(user admin.User) (memory, writes string) {
+	memory, writes = "-", "-"
+	if user.Use != nil {
+		memory, writes = size(user.Use.Memory), humanize.Comma(user.Use.Writes)
+	}
+	if user.MaxMemory > 0 {
+		memory += " of " + size(user.MaxMemory)
+	}
+	if user.MaxWrites > 0 {
+		writes += " of " + humanize.Comma(user.MaxWrites)
+	}
+	return memory, writes
 }
 
 func keysOf(user admin.User) string {
@@ -151,7 +200,7 @@ func (o Operator) usersToSave(ctx context.Context) (saved []backup.User, err err
 		return nil, err
 	}
 	for _, user := range list.Users {
-		saved = append(saved, backup.User{Name: user.Name, Role: user.Role, Prefixes: user.Prefixes})
+		saved = append(saved, backup.User{Name: user.Name, Role: user.Role, Prefixes: user.Prefixes, MaxMemory: user.MaxMemory, MaxWrites: user.MaxWrites})
 	}
 	return saved, nil
 }
@@ -159,7 +208,7 @@ func (o Operator) usersToSave(ctx context.Context) (saved []backup.User, err err
 // restoreUsers is safe to repeat.
 func (o Operator) restoreUsers(ctx context.Context, saved []backup.User) error {
 	for _, user := range saved {
-		if _, err := o.changeUser(ctx, admin.AddUser, admin.User{Name: user.Name, Role: user.Role, Prefixes: user.Prefixes}, ""); err != nil {
+		if _, err := o.changeUser(ctx, admin.AddUser, admin.User{Name: user.Name, Role: user.Role, Prefixes: user.Prefixes, MaxMemory: user.MaxMemory, MaxWrites: user.MaxWrites}, ""); err != nil {
 			return err
 		}
 	}

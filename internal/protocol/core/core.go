@@ -26,6 +26,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/protocol/root"
@@ -102,6 +103,7 @@ type hosted struct {
 	// Nothing else may come first, since a check for nil reads that.
 	needs  needs        // as counted in the ledger
 	owners *room.Owners // as counted in the node's
+	tally  *quota.Tally // likewise
 	mu     sync.Mutex
 	id     quorum.EnsembleID
 	// seat is its index in its lane's dues.
@@ -145,6 +147,7 @@ type Core struct {
 	Cuts    Cuts
 	monitor monitor
 	steward steward
+	books   bookkeeper
 	term    *term
 
 	// What other goroutines may read.
@@ -254,6 +257,7 @@ func (c *Core) Tick() {
 	c.pulse.tell()
 	c.settle()
 	c.tickRoot()
+	c.books.tick(c)
 	c.tickReports()
 	c.hearsay.tick(c)
 	c.gossip.Tick(env.Now)
@@ -265,7 +269,7 @@ func (c *Core) Due() mono.Time {
 	if c.pulse.heart.Prompts() || slices.ContainsFunc(c.lanes, (*Lane).Prompts) {
 		return 0
 	}
-	due := min(c.gossip.Due(), c.wall.Due(), c.reportDue, c.Cuts.due, c.steward.due())
+	due := min(c.gossip.Due(), c.wall.Due(), c.reportDue, c.Cuts.due, c.steward.due(), c.books.due(c))
 	if c.term != nil {
 		due = min(due, c.term.due)
 	}

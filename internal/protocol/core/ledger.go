@@ -92,7 +92,7 @@ func (g *ledger) open(s *step) {
 	s.before, s.disk, s.WokeUntil = g.totals, g.disk, g.wokeUntil
 	g.mu.Unlock()
 
-	s.owners = &g.core.env.Budgets.Owners
+	s.owners, s.quotas = &c.env.Budgets.Owners, c.env.Quotas
 	s.Load, s.needs, s.backlog = s.before.load, s.before.needs, s.before.backlog
 	s.memory, s.margin = g.memory, c.env.Margin
 	s.measureRoom()

@@ -76,6 +76,9 @@ func (s *step) account(h *hosted) {
 		owners.CountIn(s.owners)
 		h.owners = owners
 	}
+	if s.quotas != nil {
+		h.keepTally(s.quotas)
+	}
 	s.measureRoom()
 }
 

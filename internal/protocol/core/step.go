@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/protocol/room"
 )
 
@@ -18,6 +19,7 @@ type step struct {
 	memory capacity
 	margin int64        // as in ensemble.Host
 	owners *room.Owners // the node's
+	quotas *quota.Book  // as in ensemble.Host
 	// inSingleFile is set if it holds that lock of the ledger.
 	inSingleFile bool
 }

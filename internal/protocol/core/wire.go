@@ -33,10 +33,12 @@ const (
 	tagWrite
 	tagAck
 	tagReceipt
-	tagUrgent  // other messages, with their length, among heartbeats
-	tagSettle  // a participant.Message
-	tagHail    // from the root's leader
-	tagPresent // the answer to that
+	tagUrgent      // other messages, with their length, among heartbeats
+	tagSettle      // a participant.Message
+	tagHail        // from the root's leader
+	tagPresent     // the answer to that
+	tagUseQuestion // a quota.Question
+	tagUseAnswer   // quota.Figures
 )
 
 // Receive handles a payload from another node, and returns the rest of it. It stops at the first message that
@@ -140,6 +142,10 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 			if c.term != nil {
 				c.term.patrol.Answered(from)
 			}
+		case tagUseQuestion:
+			c.books.onQuestion(c, from, &r)
+		case tagUseAnswer:
+			c.books.onAnswer(from, &r)
 		case tagCheckRoot:
 			c.onCheckRoot()
 		default:

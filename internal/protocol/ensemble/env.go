@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/lineage"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/protocol/succession"
@@ -151,6 +152,8 @@ type Host struct {
 	SyncTime func(quorum.NodeID) time.Duration
 
 	Budgets *Budgets
+	// Quotas is nil unless there are users to bound.
+	Quotas *quota.Book
 	// Pace limits campaigns, and slows what they repeat.
 	Pace *succession.Pace
 	// Hub takes the news of ensembles that are watched.

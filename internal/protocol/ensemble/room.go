@@ -23,12 +23,16 @@ func (l *leadership) findsRoomFor(changes []table.Entry) bool {
 	if l.hasRoomFor(changes) {
 		return true
 	}
+	l.forgoNewAllowances(changes)
+	return l.hasRoomFor(changes)
+}
+
+func (l *leadership) forgoNewAllowances(changes []table.Entry) {
 	for i := range changes {
 		if old, _ := l.peer.Keys.Get(changes[i].Key); old.ConfirmAllowance() == 0 {
 			changes[i].ForgoConfirmAllowance()
 		}
 	}
-	return l.hasRoomFor(changes)
 }
 
 // mostGrowth returns what a write would add to the room that the keys need, if they were all new.
@@ -92,7 +96,10 @@ func (e *Env) NoteHeadroom(id quorum.NodeID, short bool, headroom int64, sharers
 
 // quorumHeadroom returns the most by which a quorum can probably still grow. It takes each of a member's
 // neighbours to have made it grow as much, since its last heartbeat but one, as this node has grown.
-func (l *leadership) quorumHeadroom() int64 {
+func (l *leadership) quorumHeadroom() int64 { return l.headroomAfter(l.peer.env.Needed) }
+
+// headroomAfter is quorumHeadroom for some value of Env.Needed. For zero it goes by what the members have said alone.
+func (l *leadership) headroomAfter(needed int64) int64 {
 	p, env := l.peer, l.peer.env
 	if len(env.shortages) == 0 {
 		return ampleRoom
@@ -106,7 +113,7 @@ func (l *leadership) quorumHeadroom() int64 {
 		case !env.neighbour(id).Up:
 			each[i] = -ampleRoom
 		case short:
-			each[i] = said.headroom - said.sharers*max(env.Needed-said.needed, 0)
+			each[i] = said.headroom - said.sharers*max(needed-said.needed, 0)
 		default:
 			each[i] = ampleRoom
 		}

@@ -166,6 +166,8 @@ func (q *queue) start(w waiter) bool {
 	tx.Pass, tx.Hints = w.Pass, w.Hints
 	tx.Begin(l.basis(env.Instant))
 	tx.Pass.Standing = budgeting{l, &w.Pass}.standing()
+	limits := l.limitsOf(&w.Pass)
+	tx.Pass.Cramped = limits.isCramped()
 	w.Op.Run(tx)
 	tx.Hints = nil
 	if l.marksBlock(&w, tx) {
@@ -182,10 +184,14 @@ func (q *queue) start(w waiter) bool {
 	}
 	if w.seq = tx.Depends(); len(changes) == 0 {
 		p.reads++
+	} else if w.Reason = limits.refusal(tx); w.Reason != "" {
+		q.finish(w, kv.OverQuota, 0)
+		return true
 	} else if refusal := l.admit(w, tx); refusal != kv.Done {
 		q.finish(w, refusal, 0)
 		return true
 	} else {
+		limits.count(tx)
 		if tx.Advances() {
 			l.expiry.promptUntil = env.Now.Add(promptFor)
 		}

@@ -22,8 +22,12 @@ type Pass struct {
 	Connection, Client uint32
 	// Standing is that of the Client, which the leader fills in before it lets an op write.
 	Standing room.Standing
+	// Cramped is filled in likewise. It is set if the User may be refused growth.
+	Cramped bool
 	// Caller, unless zero, tells apart those for whom a gateway sends.
 	Caller uint32
+	// User is the name under which the client has logged in, if it has.
+	User string
 }
 
 // Covers reports whether the pass is good for keys whose history began in a generation.

@@ -37,6 +37,8 @@ const (
 	Full
 	// OverBudget means that its client may have no more replies saved for now.
 	OverBudget
+	// OverQuota means that its user has reached a limit, which Request.Reason names.
+	OverQuota
 	// Undecided means that a request across slots has marked one of its keys.
 	Undecided
 	// TooLarge means that the write exceeds MaxWriteBytes.
@@ -71,6 +73,8 @@ type Request struct {
 	More bool
 	// Trace, unless nil, is filled in before Finish if Op writes.
 	Trace *Trace
+	// Reason is filled in before Finish if the outcome is OverQuota.
+	Reason string
 	// Prefetch, unless nil, starts loading what Finish will use. It also lets a commit be told a little
 	// later, under no lock, and so perhaps after the outcomes of later requests.
 	Prefetch func(*Request)

@@ -141,6 +141,9 @@ const (
 // HandlesTicket reports whether the run has business with its leader's Tickets. It must then have seen the uncommitted writes too.
 func (tx *ticketing) HandlesTicket() bool { return tx.act != 0 }
 
+// Decides reports whether the run stores the decision of a request across slots.
+func (tx *ticketing) Decides() bool { return tx.act == spendsOnCommit || tx.act == spendsOnRefusal }
+
 // meetsLock blocks the transaction if a key is locked, by a ticket that it does not drop.
 func (tx *Txn) meetsLock(key []byte) bool {
 	ts, seen := tx.basis.Tickets, tx.basis.Next-1

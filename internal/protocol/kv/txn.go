@@ -121,7 +121,8 @@ type findings struct {
 	// workWithheld is the part of MaxWorkBytes that LimitWork has taken away.
 	workWithheld int
 	// isPaidFor is set if holds in other slots have reserved the room for what the write adds.
-	isPaidFor bool
+	isPaidFor    bool
+	marksBlindly bool
 	poolNotes
 	// leftover is for Raw.DeleteLater.
 	leftover []byte

@@ -26,3 +26,9 @@ func (tx *Txn) ChargeTo(caller uint32) { tx.caller = caller }
 
 // Caller returns what ChargeTo was given, or zero.
 func (tx *Txn) Caller() uint32 { return tx.caller }
+
+// NoteMarks is for a write that marks keys. A request that is not conditional can end no hold that is guarded, in any slot.
+func (tx *Txn) NoteMarks(conditional bool) { tx.marksBlindly = !conditional }
+
+// MarksBlindly reports whether the write marks keys for such a request.
+func (tx *Txn) MarksBlindly() bool { return tx.marksBlindly }

@@ -15,7 +15,7 @@ func AttemptOf(a basket.Attempt) kv.Attempt { return kv.Attempt{Request: a.Reque
 
 // lock makes a kv.LockedPart of some planned marks, and reports whether it could. Where room is short, it is the marks that claim it.
 func (ps Parts) lock(p basket.Part, marks []table.Mark) bool {
-	if !ps.MayLock(AttemptOf(p.Attempt)) || ps.Basis().Cramped || ps.Pass.Standing != room.WithinShare {
+	if !ps.MayLock(AttemptOf(p.Attempt)) || ps.Basis().Cramped || ps.Pass.Cramped || ps.Pass.Standing != room.WithinShare {
 		return false
 	}
 	size := 0

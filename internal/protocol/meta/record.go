@@ -172,6 +172,8 @@ const (
 	nodeTag     = 'n'
 	ensembleTag = 'e'
 	usersTag    = 'u'
+	// limitedTag takes the place of usersTag in the body if any user has limits, which then follow the list.
+	limitedTag = 'U'
 	// closedTag takes the place of ensembleTag in the body of a closed ensemble's record, but not in its key.
 	closedTag = 'E'
 	// versionedTag likewise takes the place of clusterTag, and is followed by the versions. Older releases stored bodies without it.
@@ -211,6 +213,11 @@ func ReadRecord(r *codec.Reader) Record {
 		rec = new(Node)
 	case usersTag:
 		rec = new(Users)
+	case limitedTag:
+		users := new(Users)
+		users.readLimited(r)
+		users.Revision = Revision(r.Uint())
+		return users
 	case ensembleTag, closedTag:
 		rec = &Ensemble{Closed: tag == closedTag}
 	case versionedTag, zonedTag:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/quota"
 )
 
 // Users is the one record of all named users. As one record, it lets a user be deleted, and a node see any change
@@ -24,7 +25,11 @@ type User struct {
 	// Passwords is ordered by number, and Issued is the highest number that any has had.
 	Passwords []Password
 	Issued    int
+	Limits    quota.Limits
 }
+
+// MayWrite reports whether the role allows that.
+func (u *User) MayWrite() bool { return u.Role != "read" }
 
 // Password is one of a user's passwords.
 type Password struct {
@@ -52,7 +57,11 @@ func (u *Users) Key() []byte { return []byte{usersTag} }
 func (u *Users) revision() *Revision { return &u.Revision }
 
 func (u *Users) appendBody(b []byte) []byte {
-	b = codec.AppendUint(append(b, usersTag), len(u.All))
+	tag := byte(usersTag)
+	if slices.ContainsFunc(u.All, func(user User) bool { return user.Limits != quota.Limits{} }) {
+		tag = limitedTag
+	}
+	b = codec.AppendUint(append(b, tag), len(u.All))
 	for _, user := range u.All {
 		b = codec.AppendBytes(codec.AppendBytes(b, user.Name), user.Role)
 		b = codec.AppendUint(b, len(user.Prefixes))
@@ -64,7 +73,17 @@ func (u *Users) appendBody(b []byte) []byte {
 			b = codec.AppendBytes(codec.AppendUint(b, p.Number), p.Hash[:])
 		}
 	}
+	for i := 0; i < len(u.All) && tag == limitedTag; i++ {
+		b = codec.AppendInt(codec.AppendInt(b, u.All[i].Limits.Memory), u.All[i].Limits.Writes)
+	}
 	return b
+}
+
+func (u *Users) readLimited(r *codec.Reader) {
+	u.readBody(r)
+	for i := range u.All {
+		u.All[i].Limits = quota.Limits{Memory: r.Int(), Writes: r.Int()}
+	}
 }
 
 func (u *Users) readBody(r *codec.Reader) {

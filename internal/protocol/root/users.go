@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -81,16 +82,21 @@ func ChangeUser(seen meta.Revision, name string, change UserChange) Command {
 }
 
 // AddUser makes a user, with a password unless the hash is zero. It accepts a user that is so already.
-func AddUser(role string, prefixes []string, hash meta.PasswordHash) UserChange {
+func AddUser(role string, prefixes []string, limits quota.Limits, hash meta.PasswordHash) UserChange {
 	prefixes = slices.Compact(slices.Sorted(slices.Values(prefixes)))
 	return func(u *meta.User) error {
 		isNew := u.Role == ""
 		if isNew {
-			u.Role, u.Prefixes = role, prefixes
+			u.Role, u.Prefixes, u.Limits = role, prefixes, limits
+		}
+		if err := checkLimits(u); err != nil {
+			return err
 		}
 		switch {
 		case u.Role != role || !slices.Equal(u.Prefixes, prefixes):
 			return fmt.Errorf("there is a user %s already, with other rights. Rights never change: add a user with another name, and move its clients to that", u.Name)
+		case u.Limits != limits:
+			return fmt.Errorf("there is a user %s already, with other limits; to change them: tutti user set %[1]s", u.Name)
 		case hash == meta.PasswordHash{} || hasPassword(u, hash):
 			return nil
 		case !isNew:
@@ -98,6 +104,29 @@ func AddUser(role string, prefixes []string, hash meta.PasswordHash) UserChange 
 		}
 		return AddPassword(hash)(u)
 	}
+}
+
+// SetLimits changes those of a user's limits that are not nil.
+func SetLimits(memory, writes *int64) UserChange {
+	return func(u *meta.User) error {
+		if u.Role == "" {
+			return NoSuchUser(u.Name)
+		}
+		u.Limits = quota.Limits{Memory: *cmp.Or(memory, &u.Limits.Memory), Writes: *cmp.Or(writes, &u.Limits.Writes)}
+		return checkLimits(u)
+	}
+}
+
+func checkLimits(u *meta.User) error {
+	switch {
+	case u.Limits.Memory < 0 || u.Limits.Writes < 0:
+		return errors.New("a limit cannot be negative; 0 is no limit")
+	case u.Limits != quota.Limits{} && !u.MayWrite():
+		return fmt.Errorf("%s may only read, so --max-memory and --max-writes would bound nothing", u.Name)
+	case u.Limits.Memory > 0 && len(u.Prefixes) == 0:
+		return fmt.Errorf("--max-memory bounds the keys under a user's prefixes, and %s has none; add a user with --prefix", u.Name)
+	}
+	return nil
 }
 
 func hasPassword(u *meta.User, hash meta.PasswordHash) bool {

@@ -44,7 +44,7 @@ func (t *Table) putAt(p *page, i int, found bool, r record, at tag, difference D
 	}
 	if r.version() != 0 {
 		h, expiry := r.head(), r.timer()
-		t.count(+1, h.keyLength(), r[h.valueAt():h.end()], expiry, h.kind())
+		t.count(+1, at, r.key(), r[h.valueAt():h.end()], expiry, h.kind())
 		s = t.slotFor(p, at, expiry).movedTo(p.store(r[:h.size()], old, reuse))
 	}
 	p.replace(i, old, s)
@@ -61,7 +61,7 @@ func (t *Table) putLarge(e *Entry, hash uint64) {
 	if !e.Deletes() {
 		digest := t.hasher.digest(e, hash)
 		difference += digest
-		t.count(+1, len(e.Key), e.Value, e.Expiry, e.Kind)
+		t.count(+1, tagOf(hash), e.Key, e.Value, e.Expiry, e.Kind)
 		s = t.slotFor(p, tagOf(hash), e.Expiry).movedTo(p.storeLarge(e, digest)) | largeFlag
 	}
 	p.replace(i, old, s)
@@ -74,11 +74,11 @@ func (t *Table) vacate(p *page, i int) (old slot) {
 	if old.isRecord() {
 		r := p.record(old)
 		h := r.head()
-		t.count(-1, h.keyLength(), r[h.valueAt():h.end()], r.timer(), h.kind())
+		t.count(-1, old.tag(), r.key(), r[h.valueAt():h.end()], r.timer(), h.kind())
 		p.live -= int32(h.size())
 	} else {
 		e := &p.large[old.place()]
-		t.count(-1, len(e.Key), e.Value, e.Expiry, e.Kind)
+		t.count(-1, old.tag(), e.Key, e.Value, e.Expiry, e.Kind)
 		*e, p.firstFree = largeEntry{digest: Digest(p.firstFree)}, old.place()+1
 	}
 	return old
@@ -110,7 +110,11 @@ func (t *Table) settle(p *page, difference Digest, borrowed, reuse bool) {
 }
 
 // count adds an entry to the table's sums, or takes it off.
-func (t *Table) count(sign, keyBytes int, value []byte, expiry Timer, kind Kind) {
+func (t *Table) count(sign int, at tag, key, value []byte, expiry Timer, kind Kind) {
+	keyBytes := len(key)
+	if t.tally != nil {
+		t.tally.Change(uint64(at), key, useOf(sign, key, value, expiry, kind))
+	}
 	t.keys += sign
 	if expiry.IsDuration() {
 		t.durations += sign

@@ -123,7 +123,7 @@ func (t *Table) Fork() *Table {
 		kept[i].records = slices.Clip(kept[i].records)
 	}
 	fork.directory.setPages(forked)
-	fork.owners = t.owners.Clone()
+	fork.owners, fork.tally = t.owners.Clone(), t.tally.Clone()
 	return &fork
 }
 

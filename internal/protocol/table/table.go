@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/protocol/room"
 )
 
@@ -36,6 +37,7 @@ type Table struct {
 	// needs is the sum of the entries' needsOf.
 	needs  int
 	owners *room.Owners
+	tally  *quota.Tally
 }
 
 // NewTable returns an empty table.

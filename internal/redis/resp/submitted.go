@@ -105,6 +105,8 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	case kv.Done:
 	case kv.Moved:
 		kind, err = Other, s.conn.server.redirect(s.conn.server.Backend.Meta(), s.Slot, s.leader)
+	case kv.OverQuota:
+		kind, err = Other, &wire.Error{Code: wire.OutOfMemory, Text: s.Reason}
 	case kv.Unknown:
 		kind, err = Write, failures[s.outcome]
 	default:

@@ -6,6 +6,7 @@ import {states, drawMap, ensembleAt} from './map.js';
 import {describeNodes, drawNodes, nodeCaption} from './nodes.js';
 import {drawSide, drawInspector} from './side.js';
 import {drawSummary, showVerdict} from './summary.js';
+import {drawUsers} from './users.js';
 
 // A node waits a second for a frozen one, and longer in a large cluster.
 const patience = () => 4000 + 2 * (overview?.every_ms ?? 0);
@@ -92,6 +93,12 @@ async function refreshActivity() {
   if (fresh) drawActivity(activity = fresh);
 }
 
+async function refreshUsers() {
+  const fresh = await get('v1/users').catch(() => undefined);
+  $('users').classList.toggle('held', !fresh);
+  if (fresh) drawUsers(fresh.users);
+}
+
 // A page that nobody can see asks for nothing, so its title must not vouch for the cluster.
 function noteHidden() {
   if (document.hidden) withdrawVerdict('Not watching');
@@ -146,4 +153,5 @@ document.addEventListener('visibilitychange', noteHidden);
 
 noteHidden();
 repeat(refresh, () => overview?.every_ms ?? 1000);
+repeat(refreshUsers, () => 2000);
 repeat(refreshActivity, () => Math.max(2500, overview?.every_ms ?? 0));

@@ -1,0 +1,108 @@
+package ensemble
+
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quota"
+	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// A user at its limit of memory is treated as a full cluster treats everybody. A request across slots is judged for its memory when
+// its keys are marked, and as a write when it is decided. Either refusal comes before it has taken effect, and settling meets neither.
+
+// limiting is a leader's view of one user's account. That is nil if nobody is bounded.
+type limiting struct {
+	lead    *leadership
+	account *quota.Account
+}
+
+func (l *leadership) limitsOf(pass *kv.Pass) limiting {
+	if pass.Early {
+		return limiting{} // A replay puts back what was there.
+	}
+	return limiting{l, l.peer.env.Quotas.Of(pass.User)}
+}
+
+// isCramped reports whether the user's growth may be refused.
+func (u limiting) isCramped() bool {
+	if u.account == nil {
+		return false
+	}
+	_, may := u.account.MayGrow(u.free(), false)
+	return !may
+}
+
+// free returns the room that the ensemble has left, as far as this node has been told. If there is none, it is full for everybody.
+func (u limiting) free() int64 {
+	env := u.lead.peer.env
+	free := u.lead.headroomAfter(0)
+	if env.Headroom > 0 {
+		free = min(free, env.Headroom)
+	}
+	if free <= 0 {
+		return ampleRoom
+	}
+	return free
+}
+
+// refusal returns why the user may not make a write, or nothing.
+func (u limiting) refusal(tx *kv.Txn) string {
+	if u.account == nil || tx.Urgency() >= kv.Restoring {
+		return ""
+	}
+	if !u.account.MayWrite(u.lead.peer.env.Now) && u.yieldsToRate(tx) {
+		return u.account.Refuse(quota.OverWrites)
+	}
+	// A decision adds only what it has locked, which it could do only while there was room.
+	if !tx.Pass.Cramped || tx.Decides() || tx.IsPaidFor() {
+		return ""
+	}
+	if reason, may := u.account.MayGrow(u.free(), addsHolds(&u.lead.peer.Keys, tx.Changes())); !may && u.grows(tx.Changes()) {
+		return u.account.Refuse(reason)
+	}
+	return ""
+}
+
+// grows reports whether a full cluster would refuse some changes. Like that, it takes away their allowances if they then fit.
+func (u limiting) grows(changes []table.Entry) bool {
+	p := u.lead.peer
+	if p.refusedAt(changes) != room.Full {
+		return false
+	}
+	u.lead.forgoNewAllowances(changes)
+	return p.refusedAt(changes) == room.Full && !p.growsOnlyByUnreservedConfirms(changes)
+}
+
+// yieldsToRate reports whether a write is refused to a user who has made too many. None is that ends a hold, or only deletes.
+// The marks of a plain hold are, which spares the work of taking them off again when its decision is refused.
+func (u limiting) yieldsToRate(tx *kv.Txn) bool {
+	keys, changes := &u.lead.peer.Keys, tx.Changes()
+	switch {
+	case tx.Urgency() > kv.Ordinary:
+		return false
+	case !isRequest(tx):
+		return tx.MarksBlindly() && addsHolds(keys, changes)
+	}
+	closes, endsHold := false, false
+	for _, change := range changes {
+		old, _ := keys.Get(change.Key)
+		closes, endsHold = closes || table.Closes(&old, &change), endsHold || table.EndsHold(&old, &change)
+	}
+	return !(endsHold && !addsHolds(keys, changes) || closes && !table.GrowthOf(keys, changes).Overwrites)
+}
+
+// isRequest reports whether a write is the one by which a client's request takes effect.
+func isRequest(tx *kv.Txn) bool {
+	isClients := func(e table.Entry) bool { return !table.IsReserved(e.Key) }
+	isPart := func(e table.Entry) bool { return table.IsPartName(e.Key) }
+	return tx.Decides() || slices.ContainsFunc(tx.Changes(), isClients) && !slices.ContainsFunc(tx.Changes(), isPart)
+}
+
+// count follows a write that has been admitted.
+func (u limiting) count(tx *kv.Txn) {
+	if u.account != nil && isRequest(tx) {
+		u.account.CountWrite()
+	}
+}

@@ -1,0 +1,102 @@
+package quota
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+)
+
+// Reason is why a write is refused.
+type Reason uint8
+
+const (
+	// OverMemory and OverWrites are for the user's Limits.
+	OverMemory Reason = iota
+	OverWrites
+	// OverShare means that the room which is left is kept for other users.
+	OverShare
+	Reasons
+)
+
+func (r Reason) String() string { return [...]string{"memory", "writes", "share"}[r] }
+
+// Account is what one node knows of one user. Any lane may ask it, and only a step of the whole node renews it or gives it sums.
+type Account struct {
+	user     User
+	keyspace *Keyspace
+	sum      *sum
+	// shared is set if there are users with other keys.
+	shared bool
+	// inAll is its memory in the cluster as of when sum.grown was grownThen. grownAsked is that as of the round under way.
+	inAll, grownThen, grownAsked int64
+	// heldBefore stands in for sum.held while a new Keyspace is being counted.
+	heldBefore Use
+	rate       rate
+
+	refusals [Reasons]string
+	refused  [Reasons]atomic.Uint64
+}
+
+func (a *Account) renew(u User, k *Keyspace, o owner, shared bool) {
+	if a.keyspace != k && a.keyspace != nil {
+		a.inAll, a.grownThen, a.heldBefore = a.memory(), 0, a.held()
+	}
+	if u.Writes != a.user.Writes {
+		a.rate.setLimit(u.Writes)
+	}
+	a.user, a.keyspace, a.sum, a.shared = u, k, &k.sums[o], shared
+	const stillWork = "Reads, deletes, confirms and releases still work"
+	a.refusals = [...]string{
+		OverMemory: fmt.Sprintf("user %s has reached its --max-memory of %s; delete some of its keys, or raise that with `tutti user set`. %s", u.Name, mebibytes(u.Memory), stillWork),
+		OverWrites: fmt.Sprintf("user %s has reached its --max-writes of %d a second; send fewer, or raise that with `tutti user set`. %s", u.Name, u.Writes, stillWork),
+		OverShare:  fmt.Sprintf("user %s has most of a node's room, and the rest is kept for other users; delete some of its keys, or give the cluster more room. %s", u.Name, stillWork),
+	}
+}
+
+func mebibytes(bytes int64) string { return fmt.Sprintf("%.6g MiB", float64(bytes)/(1<<20)) }
+
+// memory returns the user's in the whole cluster. It lacks only what has changed since the last round in ensembles that have no peer here.
+func (a *Account) memory() int64 { return max(a.inAll+a.sum.grown()-a.grownThen, a.sum.held().all()) }
+
+func (a *Account) held() Use {
+	held := a.sum.held()
+	if a.keyspace.Counting() && held.all() < a.heldBefore.all() {
+		return a.heldBefore
+	}
+	return held
+}
+
+// A user may hold heldPerFree times what a node has free. So alone it can have eight ninths, and yet there is always room for one
+// that has less. Its holds are judged by its other holds instead, or a large seller would be the first to lose by another's growth.
+// Confirms turn holds into lasting keys, though, so those too stop at mostPerFree.
+const heldPerFree, mostPerFree = 8, 64
+
+// MayGrow reports whether the user may add to its keys on nodes that have so many bytes free, and if not, why.
+func (a *Account) MayGrow(free int64, addsHolds bool) (Reason, bool) {
+	if a.user.Memory > 0 && a.memory() >= a.user.Memory {
+		return OverMemory, false
+	}
+	if !a.shared {
+		return 0, true
+	}
+	held := a.held()
+	if addsHolds {
+		return OverShare, held.Timed/heldPerFree <= free && held.all()/mostPerFree <= free
+	}
+	return OverShare, held.all()/heldPerFree <= free
+}
+
+// MayWrite reports whether the user is within its writes a second.
+func (a *Account) MayWrite(now mono.Time) bool { return a.user.Writes == 0 || a.rate.allows(now) }
+
+// CountWrite is told of each request that changes something, even if it could not have been refused.
+func (a *Account) CountWrite() { a.rate.spend() }
+
+// Refuse counts a refusal, and returns what its client is told.
+func (a *Account) Refuse(r Reason) string {
+	if a.refused[r].Add(1); r == OverWrites {
+		a.rate.turnedAway.Add(1)
+	}
+	return a.refusals[r]
+}

@@ -114,6 +114,8 @@ const (
 type Command struct {
 	Verb Verb   `json:"verb"`
 	Node string `json:"node,omitzero"`
+	// Nodes has any further ones for Remove.
+	Nodes []string `json:"nodes,omitzero"`
 	// Count is the moves at once for Rebalance, and the leaders for Prefer.
 	Count              int                 `json:"count,omitzero"`
 	Ensembles          []quorum.EnsembleID `json:"ensembles,omitzero"`
@@ -139,6 +141,14 @@ type Command struct {
 	Census census `json:"census,omitzero"`
 }
 
+// names returns the nodes that the command names.
+func (c Command) names() []string {
+	if c.Node == "" {
+		return c.Nodes
+	}
+	return append([]string{c.Node}, c.Nodes...)
+}
+
 // forRoot is given a way to read the fleet's time, since this node's system clock may be wrong.
 func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 	switch c.Verb {
@@ -147,7 +157,7 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 	case Undrain:
 		return root.Undrain(c.Node)
 	case Remove:
-		return root.Remove(c.Node)
+		return root.Remove(c.names()...)
 	case Rebalance:
 		return func(s *meta.State) ([]meta.Record, error) {
 			// Whoever only wants to follow a rebalance must not lift its throttle.

@@ -51,5 +51,5 @@ func (c Command) fence(decide root.Command) root.Command {
 	if !c.Verb.isFenced() {
 		return decide
 	}
-	return root.Fence{Node: c.Node, Seen: c.Seen, Since: c.Since}.Around(decide)
+	return root.Fence{Nodes: c.names(), Seen: c.Seen, Since: c.Since}.Around(decide)
 }

@@ -217,7 +217,7 @@ func (o Operator) mentionNodesSetAside(ctx context.Context) (found bool) {
 
 // Drain returns when a node holds nothing.
 func (o Operator) Drain(ctx context.Context, node string) error {
-	if err := o.empty(ctx, admin.Drain, node); err != nil {
+	if err := o.empty(ctx, admin.Command{Verb: admin.Drain, Node: node}, node); err != nil {
 		return err
 	}
 	o.say("%s is drained. Keep it running, since its clock still counts. To take it out for good: tutti remove %[1]s. To use it again: tutti drain --undo %[1]s", node)
@@ -226,13 +226,7 @@ func (o Operator) Drain(ctx context.Context, node string) error {
 
 // Remove returns when some nodes are out of the cluster.
 func (o Operator) Remove(ctx context.Context, nodes []string) error {
-	// A mistyped name must be found before the first node goes.
-	for _, node := range nodes[1:] {
-		if _, err := o.do(ctx, admin.Command{Verb: admin.Remove, Node: node, DryRun: true}); err != nil {
-			return err
-		}
-	}
-	if err := o.empty(ctx, admin.Remove, nodes...); err != nil {
+	if err := o.empty(ctx, admin.Command{Verb: admin.Remove, Nodes: nodes}, nodes...); err != nil {
 		return err
 	}
 	for _, node := range nodes {
@@ -248,18 +242,13 @@ func (o Operator) Remove(ctx context.Context, nodes []string) error {
 	return nil
 }
 
-func (o Operator) empty(ctx context.Context, verb admin.Verb, nodes ...string) (err error) {
-	// All are ordered before any is awaited, so that little moves onto a node that is about to go.
-	var plan *admin.Plan
-	for i, node := range nodes {
-		if plan, err = o.do(ctx, admin.Command{Verb: verb, Node: node}); err != nil {
-			if i > 0 {
-				o.say("The cluster goes on with %s.", strings.Join(nodes[:i], ", "))
-			}
-			return err
-		}
+// empty gives a command that takes the peers off some nodes, and follows it.
+func (o Operator) empty(ctx context.Context, c admin.Command, nodes ...string) error {
+	plan, err := o.do(ctx, c)
+	if err != nil {
+		return err
 	}
-	_, err = o.follow(ctx, plan, "peers moved off "+strings.Join(nodes, ", "), 0, departure{verb, nodes}.remaining)
+	_, err = o.follow(ctx, plan, "peers moved off "+strings.Join(nodes, ", "), 0, departure{c.Verb, nodes}.remaining)
 	return err
 }
 

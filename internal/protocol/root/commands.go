@@ -3,6 +3,7 @@ package root
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/slot"
@@ -133,8 +134,26 @@ func rejoin(known, n *meta.Node) ([]meta.Record, error) {
 // Drain moves every peer off a node, which stays in the cluster.
 func Drain(name string) Command { return retire(name, meta.Draining) }
 
-// Remove drains a node and then takes it out of the cluster for good.
-func Remove(name string) Command { return retire(name, meta.Leaving) }
+// Remove drains some nodes and then takes them out of the cluster for good. If it must refuse one, they all stay.
+func Remove(names ...string) Command {
+	return func(s *meta.State) ([]meta.Record, error) {
+		if len(names) == 0 {
+			return nil, ErrNoSuchNode
+		}
+		d := &draft{State: s}
+		for i, name := range names {
+			records, err := retire(name, meta.Leaving)(d.State)
+			if err != nil && i > 0 {
+				err = fmt.Errorf("no node is removed: after %s, %w", strings.Join(names[:i], ", "), err)
+			}
+			if err != nil {
+				return nil, err
+			}
+			d.put(records...)
+		}
+		return d.changes(), nil
+	}
+}
 
 func retire(name string, state meta.NodeState) Command {
 	return onNode(name, func(s *meta.State, n *meta.Node) ([]meta.Record, error) {

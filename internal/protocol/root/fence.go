@@ -24,8 +24,8 @@ var (
 //   - Every fenced command writes the root's record, even if it changes nothing.
 //   - One that changes where peers or leaders are to be also writes the settings.
 type Fence struct {
-	// Node is the one that the command names, if any.
-	Node string
+	// Nodes is those that the command names.
+	Nodes []string
 	// Seen is the revision that the sender had when it sent this copy. Zero refuses nothing.
 	Seen meta.Revision
 	// Since is, for a repeat, the Seen of the first copy that may have been carried out. Otherwise it is zero.
@@ -36,9 +36,12 @@ type Fence struct {
 func (f Fence) Around(decide Command) Command {
 	return func(s *meta.State) ([]meta.Record, error) {
 		own := s.Ensemble(quorum.Root)
-		// The name may have passed to another machine.
-		owner := named(s, f.Node)
-		if f.Seen != 0 && (own.Revision > f.Seen || owner != nil && owner.State < meta.Lost && owner.Revision > f.Seen) {
+		// A name may have passed to another machine.
+		hasChanged := func(name string) bool {
+			owner := named(s, name)
+			return owner != nil && owner.State < meta.Lost && owner.Revision > f.Seen
+		}
+		if f.Seen != 0 && (own.Revision > f.Seen || slices.ContainsFunc(f.Nodes, hasChanged)) {
 			return nil, ErrOvertaken
 		}
 		records, err := decide(s)
@@ -64,10 +67,10 @@ func (f Fence) mayUndo(s *meta.State, records []meta.Record) bool {
 	switch {
 	case !slices.ContainsFunc(records, changes):
 		return false
-	case s.Cluster.Revision > f.Since && (f.Node == "" || changesPlan(s, records)):
+	case s.Cluster.Revision > f.Since && (len(f.Nodes) == 0 || changesPlan(s, records)):
 		return true
 	}
-	return slices.ContainsFunc(s.Nodes(), func(n *meta.Node) bool { return n.Name == f.Node && n.Revision > f.Since })
+	return slices.ContainsFunc(s.Nodes(), func(n *meta.Node) bool { return slices.Contains(f.Nodes, n.Name) && n.Revision > f.Since })
 }
 
 func changesPlan(s *meta.State, records []meta.Record) bool {

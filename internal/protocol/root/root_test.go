@@ -141,6 +141,20 @@ func TestCancelAndUndrain(t *testing.T) {
 	}
 }
 
+func TestNodesAreRemovedAllOrNone(t *testing.T) {
+	m := settledModel(t, 7, 1, 16)
+	revision := m.s.Revision
+	for _, names := range [][]string{{name(6), name(5), name(4)}, {name(6), "nobody"}, {}} {
+		if err := m.try(Remove(names...)); err == nil || m.s.Revision != revision {
+			t.Fatalf("removing %v of seven gives %v, and takes the revision from %d to %d", names, err, revision, m.s.Revision)
+		}
+	}
+	m.must(Remove(name(6), name(5), name(6)))
+	if m.settle(); m.node(5).State != meta.Removed || m.node(6).State != meta.Removed {
+		t.Errorf("the two are %v and %v", m.node(5).State, m.node(6).State)
+	}
+}
+
 func TestRefusals(t *testing.T) {
 	m := settledModel(t, 7, 1, 16)
 	m.must(Remove(name(6)))

@@ -24,6 +24,8 @@ var zoneBugs = []mutant{
 		[]edit{{"protocol/placement", "planned(coolest)+e.Heat < own-own/marginShare", "planned(coolest) < own"}}},
 	{"all-give-to-one", "several busy nodes give to the same idle one at once",
 		[]edit{{"protocol/root", "r.now < last.until &&", "false &&"}}},
+	{"hot-ensembles-keep-their-members", "a hot leader looks no further than its followers, of which its zone has one at most",
+		[]edit{{"protocol/core", "s.seekRelief()", ""}}},
 	{"hottest-returns-first", "a node that wakes gets its hottest leaderships first",
 		[]edit{{"protocol/core", "cmp.Compare(a.heat.Peak(), b.heat.Peak())", "cmp.Compare(b.heat.Peak(), a.heat.Peak())"}}},
 	{"busy-leaderships-return-at-once", "handovers are no slower for busy ensembles",

@@ -134,3 +134,27 @@ func TestANodeThatWakesGetsItsHottestLeadershipLast(t *testing.T) {
 		s.require(s.now-began > time.Duration(owed-1)*20*ms, "%d busy leaderships return within %v", owed, s.now-began)
 	})
 }
+
+// Of the fifteen nodes, only five may lead, and each ensemble has one or two of those.
+func TestHotEnsemblesSpreadOverTheLeadersZone(t *testing.T) {
+	t.Parallel()
+	for giver := range 3 {
+		p := fleetOf(15, 5, 48)
+		p.zones = 3
+		tell(t, p, func(s *story) {
+			s.settle()
+			s.order(root.SetZoning(nil, new("a")))
+			s.settle()
+			s.pass(5 * time.Second)
+			s.onView = s.checkZonesOf
+			hot := s.ledBy(s.zoneNodes("a")[giver])[:8]
+			s.heatUp(7000, hot...)
+			s.pass(10 * time.Second)
+			s.require(s.mostOnOneNode(hot) == 2, "a node leads %d of %d", s.mostOnOneNode(hot), len(hot))
+			for _, id := range hot {
+				s.require(s.leader(id).zone() == "a", "ensemble %d is led from another zone", id)
+			}
+			s.staysPut(20 * time.Second)
+		})
+	}
+}

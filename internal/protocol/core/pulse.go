@@ -88,5 +88,6 @@ func (p *pulse) neighbours() quorum.List {
 		add(c.term.watching)
 	}
 	add(c.listensFor)
+	add(c.steward.relief)
 	return list
 }

@@ -18,6 +18,8 @@ const (
 	gapPerHeat              = 100 * time.Microsecond
 	// longestCatchUp is for how many leases a node that has returned may be too busy with its repairs to be given leaderships.
 	longestCatchUp = 100
+	// mostRelief bounds the heartbeats that a hot node adds.
+	mostRelief = 8
 )
 
 // steward makes the handovers that nothing forces: it sends leaderships to their rightful heirs, and asks the
@@ -37,6 +39,10 @@ type steward struct {
 	// repairing has the neighbours that were not yet in step in some ensemble then. Repairs stop the whole of
 	// such a node for milliseconds at a time, which no client notices until it leads.
 	repairing quorum.List
+
+	// relief has some other nodes of the leaders' zone, while this one is very hot there. An ensemble has only one or two members in
+	// that zone, so one of these may have to take this node's seat. Heartbeats are exchanged with them, for their heat.
+	relief quorum.List
 }
 
 // gauging is one peer's part in that.
@@ -71,6 +77,7 @@ func (s *steward) tick() {
 		measures := now.Sub(s.measuredAt) >= placement.GaugeWindow
 		if measures {
 			s.measure()
+			s.seekRelief()
 		}
 		if s.look(); measures && now >= s.shedAt {
 			s.shed()
@@ -104,6 +111,24 @@ func (s *steward) measure() {
 	s.core.monitor.judge.SetHeat(uint64(s.heat.Peak()))
 }
 
+// seekRelief takes the nodes that follow this one in the zone, so that hot nodes do not all ask the same.
+func (s *steward) seekRelief() {
+	c, state := s.core, s.core.Meta()
+	var relief quorum.List
+	if s.heat.Peak() >= placement.LeastHeatToCopy && state.InLeadersZone(c.cfg.Self) {
+		for _, n := range state.Nodes() {
+			if n.ID != c.cfg.Self && n.State == meta.Active && !n.Down && state.InLeadersZone(n.ID) {
+				relief = append(relief, n.ID)
+			}
+		}
+		slices.SortFunc(relief, func(a, b quorum.NodeID) int { return cmp.Compare(a-c.cfg.Self, b-c.cfg.Self) })
+		relief = relief[:min(len(relief), mostRelief)]
+	}
+	if !relief.Same(s.relief) {
+		s.relief, c.pulse.regroup = relief, true
+	}
+}
+
 // look finds the leaders that should go.
 func (s *steward) look() {
 	env := &s.core.env
@@ -111,6 +136,9 @@ func (s *steward) look() {
 	s.lookAt = s.measuredAt.Add(placement.GaugeWindow)
 	for h := range s.core.allHosted() {
 		h.Repairing(s.noteRepair)
+		if len(s.relief) > 0 && h.Members() != nil && h.View.Changing() {
+			s.waitForGauges()
+		}
 		if h.RightfulHeir() != 0 {
 			s.queue = append(s.queue, h)
 		}
@@ -149,13 +177,14 @@ func (s *steward) shed() {
 	if self := state.Node(c.cfg.Self); self == nil || self.Gathers {
 		return
 	}
+	relief := slices.DeleteFunc(slices.Clone(s.relief), func(id quorum.NodeID) bool { return !c.env.Leases.Neighbour(id).Fit })
 	var hot []placement.Hot
 	for _, h := range c.hosted {
 		if heat := h.heat.Steady(); placement.IsHot(heat, own) && h.id != quorum.Root && state.Ensemble(h.id) != nil {
 			takers := slices.DeleteFunc(h.Members().Without(c.cfg.Self), func(id quorum.NodeID) bool {
 				return s.repairing.Has(id) || c.env.Now < h.mayHandOverAt(id) || state.InLeadersZone(id) != state.InLeadersZone(c.cfg.Self)
 			})
-			hot = append(hot, placement.Hot{ID: h.id, Heat: heat, Takers: takers})
+			hot = append(hot, placement.Hot{ID: h.id, Heat: heat, Takers: takers, Outsiders: relief.Without(h.Members()...)})
 		}
 	}
 	heatOf := func(id quorum.NodeID) placement.Heat { return placement.Heat(c.monitor.judge.FiguresOf(id).Heat) }

@@ -48,7 +48,8 @@ func (r *Root) recordLeads(d *draft) (learned map[quorum.EnsembleID]bool) {
 			r.mustMove = true
 		} else if goesOn {
 			finish(&next, e.View.Finish())
-			r.mustMove, r.mustEven = true, true
+			r.mustMove, r.mustEven = true, r.mustEven || !r.offers.copying[id]
+			delete(r.offers.copying, id)
 			// A founding view cannot have a target, so it may be owed one now.
 			r.mustPlan = r.mustPlan || e.View.Founding()
 		}

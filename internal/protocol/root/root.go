@@ -75,7 +75,7 @@ func New(now mono.Time) *Root {
 		now: now, due: now, mustPlan: true, versions: map[quorum.NodeID]compat.Standing{},
 		leads: map[quorum.EnsembleID]meta.Lead{}, lost: map[quorum.NodeID]bool{}, overfull: map[quorum.NodeID]bool{}, aside: map[quorum.NodeID]bool{},
 		rooms:  map[quorum.NodeID]meta.Room{},
-		offers: offers{map[quorum.EnsembleID]meta.Offer{}, map[quorum.NodeID]taking{}},
+		offers: offers{map[quorum.EnsembleID]meta.Offer{}, map[quorum.NodeID]taking{}, map[quorum.EnsembleID]bool{}},
 		health: health{watches: map[quorum.NodeID]watch{}, bequests: map[quorum.NodeID]mono.Time{},
 			shunned: map[quorum.NodeID]mono.Time{}, stalled: map[quorum.EnsembleID]bool{}},
 	}

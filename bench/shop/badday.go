@@ -205,7 +205,9 @@ func (d *day) heatOneLeader(ctx context.Context) error {
 			}
 		})
 	}
-	for len(leaders(hot)) > 2 && sleep(ctx, 100*time.Millisecond) {
+	// A row that is being copied may be led from another zone for a moment.
+	isAstray := func(tag string) bool { return d.initArgs != nil && !strings.HasPrefix(d.probe.Leader(tag), hostIn(0)) }
+	for (len(leaders(hot)) > 2 || slices.ContainsFunc(hot, isAstray)) && sleep(ctx, 100*time.Millisecond) {
 	}
 	took := time.Since(began)
 	stop()

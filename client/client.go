@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/consumer"
 	"github.com/brightgate/tutti/internal/network/tcp"
 )
 
@@ -107,6 +108,7 @@ type Client struct {
 	waiters sync.Pool
 
 	waitingRooms waitingRooms
+	groups       consumer.Groups
 	conductors   conductors
 	// detours pays for tunnels.
 	detours      budget

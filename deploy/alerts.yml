@@ -126,6 +126,20 @@ groups:
           summary: "The backup at {{ $labels.instance }} is behind or has stopped, so the loss of the site would lose the sales since."
           action: Read its output, which gives the cause, and start it again if it has stopped. It needs room on its disk, and every ensemble to be serving.
 
+      - alert: TuttiFeedBehind
+        expr: max by (feed, group) (tutti_feed_lag_ratio) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} has used half of feed {{ $labels.feed }}, and will lose entries if it falls as far behind again."
+          action: Start its readers, or add more. Running "tutti feed add" again with a larger --keep or --max-memory buys time.
+
+      - alert: TuttiFeedGap
+        expr: max by (feed, group) (tutti_feed_gap) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Group {{ $labels.group }} has lost entries of feed {{ $labels.feed }}, and its readers get FEEDGAP."
+          action: Move the group with XGROUP SETID, and bring its copy up to date from the keys, as docs/feeds.md says.
+
       - alert: TuttiUpgradeHalfDone
         expr: count(count by (version) (tutti_build_info{job="tutti"})) > 1 or max(tutti_cluster_finalizing) == 1
         for: 4h

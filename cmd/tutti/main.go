@@ -62,6 +62,7 @@ Every flag is also an environment variable, unless its help says otherwise:
 		preferCommand(),
 		setCommand(),
 		userCommand(),
+		feedCommand(),
 		backupCommand(),
 		restoreCommand(),
 		exportCommand(),

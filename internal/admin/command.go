@@ -99,6 +99,8 @@ const (
 	SetResumeAfter        Verb = "set-resume-after"
 	SetResumeWithMajority Verb = "set-resume-with-majority"
 	SetZoning             Verb = "set-zoning"
+	AddFeed               Verb = "add-feed"
+	RemoveFeed            Verb = "remove-feed"
 	// ConfirmResumeOff says that a status at revision Seen showed that every node has heard of the settings that are turning off.
 	ConfirmResumeOff Verb = "confirm-resume-off"
 	FinishRestore    Verb = "finish-restore"
@@ -128,6 +130,7 @@ type Command struct {
 	// PeersIn and LeadersIn are, for SetZoning, nil if they are to stay as they are.
 	PeersIn   *meta.Quotas `json:"peers_in,omitzero"`
 	LeadersIn *string      `json:"leaders_in,omitzero"`
+	Feed      Feed         `json:"feed,omitzero"`
 	// Since and Seen are as in root.Fence.
 	Since meta.Revision `json:"since,omitzero"`
 	// Generation is, for AcceptLoss and Open, the newest that the operator saw among the ensembles.
@@ -198,6 +201,10 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 		return root.ConfirmResumeOff(c.Seen)
 	case SetZoning:
 		return root.SetZoning(c.PeersIn, c.LeadersIn)
+	case AddFeed:
+		return root.AddFeed(meta.Feed{Name: c.Feed.Name, Prefixes: c.Feed.Prefixes, Keep: c.Feed.Keep, MaxMemory: c.Feed.MaxMemory})
+	case RemoveFeed:
+		return root.RemoveFeed(c.Feed.Name)
 	case SetHealAfter:
 		return root.SetHealAfter(c.HealAfter)
 	}

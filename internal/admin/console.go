@@ -84,7 +84,7 @@ func refreshEvery(nodes int) time.Duration {
 
 // picture is not bound to any request, because others may be waiting for it.
 func (s *Server) picture() *picture {
-	gather := func() *assessment { return s.survey(context.Background(), nil) }
+	gather := func() *assessment { return s.withFeeds(context.Background(), s.survey(context.Background(), nil)) }
 	return s.gallery.current(s.cfg.Self.Name, gather, s.reassess)
 }
 

@@ -135,7 +135,7 @@ func (s *Server) status(r *http.Request) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	status := a.Status
+	status := s.withFeeds(r.Context(), a).Status
 	status.AskInstead = a.betterInformed()
 	if !r.URL.Query().Has("ensembles") {
 		status.Details = nil
@@ -197,7 +197,9 @@ func (s *Server) reassess(a *assessment) *assessment {
 	if state == a.state && meta.MayShowViews(state, confirmed) == a.Confirmed {
 		return a
 	}
-	return s.assess(a.reports)
+	later := s.assess(a.reports)
+	later.Feeds = a.Feeds
+	return later
 }
 
 // combine returns the later reports, in which an ensemble counts as led if it was in either round.

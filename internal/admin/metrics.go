@@ -34,6 +34,7 @@ func (s *Server) collect(m metric.Sink) {
 		reportProtocol(m, n)
 		reportPeers(m, n)
 		reportUsers(m, n.Statements())
+		s.reportFeedMetrics(m, n)
 		state, confirmed := s.metadata()
 		reportMetadata(m, state, confirmed)
 		s.front.Stats().Report(m)

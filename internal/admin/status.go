@@ -62,7 +62,8 @@ type Status struct {
 	Nodes       []*NodeStatus `json:"nodes"`
 	Unavailable []*Outage     `json:"unavailable"`
 	// Returned is left out unless a node that is recorded as lost is running.
-	Returned *Returned `json:"returned,omitempty"`
+	Returned *Returned    `json:"returned,omitempty"`
+	Feeds    []FeedStatus `json:"feeds,omitempty"`
 	// Elections are the most recent, newest first.
 	Elections []Election `json:"elections"`
 	// Details has every ensemble, root first, if the request had the parameter "ensembles".

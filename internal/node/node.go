@@ -192,6 +192,7 @@ func Start(cfg Config) (*Node, error) {
 	n.running.Go(func() { n.heartbeats.run(n.closing) })
 	n.running.Go(n.watch)
 	n.running.Go(n.deliverNews)
+	n.running.Go(n.keepFeeds)
 	return n, nil
 }
 

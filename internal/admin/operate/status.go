@@ -50,6 +50,7 @@ func (o Operator) Status(ctx context.Context, options StatusOptions) error {
 		return cmp.Or(out.Encode(status), err)
 	default:
 		o.printSummary(status)
+		o.printFeeds(status.Feeds)
 		o.printNodes(status, options.Details)
 		o.printEnsembles(status)
 		o.printOutages(status)

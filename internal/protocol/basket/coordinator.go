@@ -290,7 +290,9 @@ func (c *Coordinator) poll(s Step) {
 	p.queued, c.askedAt, s.Bytes = queuing == Stay || p.queued && s.Writes, c.now+s.After, p.bytes
 	b := Ballot{Part: c.nameOf(s.part), Terms: c.request.Terms, Age: c.askedAt, Queuing: queuing, Rank: c.rank}
 	if s.command == PrepareCommand {
-		b.Slots, b.Credit = make([]uint64, 0, 8), c.credit
+		if b.Slots, b.Credit = make([]uint64, 0, 8), c.credit; c.request.Keep > 0 {
+			b.RequestKey = c.request.Key
+		}
 		for i := range c.parts {
 			b.Slots = append(b.Slots, uint64(c.parts[i].Slot))
 		}

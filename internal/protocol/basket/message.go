@@ -126,19 +126,21 @@ type Ballot struct {
 	Slots []uint64
 	// Credit is for a prepare that has been turned away. It is what the marked parts have to Spare.
 	Credit int
+	// RequestKey is for feeds. Only the prepare of a request that saves its reply has it.
+	RequestKey []byte
 }
 
 // Append encodes b.
 func (b *Ballot) Append(to []byte) []byte {
 	to = b.Terms.append(b.Part.Append(to))
 	to = appendNumbers(codec.AppendUint(codec.AppendUint(codec.AppendInt(codec.AppendUint(to, b.Room), b.Age), b.Queuing), b.Rank), b.Slots)
-	return codec.AppendUint(to, b.Credit)
+	return codec.AppendBytes(codec.AppendUint(to, b.Credit), b.RequestKey)
 }
 
 // ReadBallot decodes what Ballot.Append wrote.
 func ReadBallot(r *codec.Reader) Ballot {
 	b := Ballot{ReadPart(r), readTerms(r), r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint(), readNumbers(r),
-		r.UintUpTo(MaxClauses * MaxReserve)}
+		r.UintUpTo(MaxClauses * MaxReserve), r.Bytes()}
 	r.Require(len(b.Slots) <= MaxSlots && !slices.ContainsFunc(b.Slots, func(s uint64) bool { return s >= slot.Count }))
 	return b
 }

@@ -15,18 +15,20 @@ type PartNote struct {
 	Part
 	// Slots has those of all the request's parts. It is empty in a remnant, and in a part of a release before 0.5.
 	Slots []uint64
+	// RequestKey is that of the Ballot. It is empty unless the ensemble had a feed at the prepare.
+	RequestKey []byte
 }
 
 // Append encodes n.
 func (n PartNote) Append(b []byte) []byte {
-	return appendNumbers(n.Part.Append(append(b, noteTag)), n.Slots)
+	return append(appendNumbers(n.Part.Append(append(b, noteTag)), n.Slots), n.RequestKey...)
 }
 
 // ReadPartNote decodes that of any release.
 func ReadPartNote(note []byte) PartNote {
 	r := codec.NewReader(note)
 	if r.Skip(noteTag) {
-		return PartNote{ReadPart(&r), readNumbers(&r)}
+		return PartNote{ReadPart(&r), readNumbers(&r), r.Rest()}
 	}
 	return PartNote{Part: Part{readUntaggedAttempt(&r), readPartID(&r)}}
 }

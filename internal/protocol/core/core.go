@@ -158,6 +158,8 @@ type Core struct {
 	lineage    lineageKeeper
 	stats      Stats
 	elections  []Election
+	// reservedForFeeds is as counted in the ledger.
+	reservedForFeeds int64
 }
 
 // New returns a node that has just started with the given disk.
@@ -219,6 +221,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	c.wallNews.unknownSince = now
 	c.adoptToken(image, state)
 	c.begin()
+	c.reserveForFeeds()
 	stillProven := 0
 	for _, p := range image.peers() {
 		if c.host(p.id, p.Durable, cfg.Token.vouchesFor(p.id)).Proven() {

@@ -47,6 +47,7 @@ func (e *effects) Learned(news []meta.Record) {
 		case *meta.Ensemble:
 			c.learn(rec)
 		case *meta.Cluster:
+			c.reserveForFeeds()
 			// The end of a restore can arrive after the records that open its ensembles.
 			for _, h := range c.hosted {
 				h.mu.Lock()

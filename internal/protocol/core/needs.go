@@ -42,6 +42,8 @@ type needs struct {
 	memory, disk usage
 	// records is what counts against the budget for saved replies and marks.
 	records room.Use
+	// feeds is the memory of their entries, which count as held but not as needed.
+	feeds int64
 }
 
 // recordOverhead is the most that a key takes on disk beyond its name and value.
@@ -57,8 +59,9 @@ func (n *needs) measure(keys *table.Table) {
 	memory, disk := int64(keys.Footprint()), int64(keys.Bytes()+keys.Len()*recordOverhead)
 	reserved, records := int64(keys.Reserved()), keys.Records()
 	// A table keeps spare room in proportion to what it holds.
-	n.memory = usage{held: memory, needed: max(int64(keys.Needs())+reserved*3/2-records.Saved+records.Reserved, 0)}
-	n.disk, n.records = usage{held: disk, needed: disk + reserved}, room.Use{records.Saved - records.Reserved, records.Reserved, records.Marked}
+	n.memory = usage{held: memory, needed: max(int64(keys.Needs())+reserved*3/2-records.Saved+records.Reserved-records.Feeds, 0)}
+	n.disk, n.records = usage{held: disk, needed: disk + reserved - records.Feeds}, room.Use{records.Saved - records.Reserved, records.Reserved, records.Marked}
+	n.feeds = records.Feeds
 }
 
 func (s *step) account(h *hosted) {
@@ -68,7 +71,7 @@ func (s *step) account(h *hosted) {
 		// The two share whatever the repair has not changed. The rest is kept twice.
 		draft, drafted := needsOf(h.Draft), int64(h.Drafted())
 		unshared := min(drafted+int64(max(h.Keys.Copied(), h.Draft.Copied())), draft.memory.held)
-		*n = needs{n.memory.with(draft.memory, unshared), n.disk.with(draft.disk, drafted), n.records}
+		*n = needs{n.memory.with(draft.memory, unshared), n.disk.with(draft.disk, drafted), n.records, n.feeds}
 	}
 	s.needs.replace(&needs{}, n)
 	if owners := h.Keys.Owners(); owners != h.owners {
@@ -88,6 +91,7 @@ const leastMargin = 16 << 20
 func (n *needs) replace(old, now *needs) {
 	n.memory.replace(old.memory, now.memory)
 	n.disk.replace(old.disk, now.disk)
+	n.feeds += now.feeds - old.feeds
 	for p := range n.records {
 		n.records[p] += now.records[p] - old.records[p]
 	}

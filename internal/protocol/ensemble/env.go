@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/quota"
+	"github.com/brightgate/tutti/internal/protocol/recorder"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/protocol/succession"
@@ -244,7 +245,8 @@ type scratch struct {
 	recipients quorum.List
 	standers   [len(meta.Order{})]succession.Member
 	// tracing is set while write is that of a request with a Trace.
-	tracing bool
+	tracing   bool
+	recording recorder.Scratch
 }
 
 // Every timeout scales with the lease, the one setting that says how slow the fleet may be.

@@ -6,6 +6,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/recorder"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
@@ -52,6 +53,8 @@ type leadership struct {
 	// fit, so that they can be fetched from memory with the rest.
 	followers     []follower
 	nearFollowers [usualMembers]follower
+
+	recorder recorder.Recorder
 
 	tenure
 	promisers promisers
@@ -254,13 +257,10 @@ func (l *leadership) replicate(changes []table.Entry) {
 	m := &env.write
 	m.Ensemble, m.View, m.Epoch, m.Round = p.id, p.View.Version, l.epoch, l.round
 	m.Seq, m.Elapsed = p.Mark.Seq+1, p.Clock.At(env.Mileage)
-	bytes := sizeOf(changes)
-	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, bytes)
 	watched, horizonBefore := l.feed.Wanted(), l.expiry.horizon
 	if watched {
 		l.feed.Write(m.Seq, changes, &p.Keys, horizonBefore, l.shownTimes(env.Instant))
 	}
-	l.remember(m.Seq, bytes, changes)
 	for i := range changes {
 		if change := &changes[i]; change.Deletes() {
 			*l.erasures.Of(change.Key) = m.Seq
@@ -273,6 +273,12 @@ func (l *leadership) replicate(changes []table.Entry) {
 			}
 		}
 	}
+	if p.Keys.Records().Feeds > 0 {
+		changes = l.record(m.Seq, changes)
+	}
+	bytes := sizeOf(changes)
+	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, bytes)
+	l.remember(m.Seq, bytes, changes)
 	p.draftAlong(changes...)
 	m.Write.Make(&p.Keys, changes)
 	m.save(p, p.Clock)

@@ -26,6 +26,16 @@ func (r Raw) DeleteLater(name []byte) { r.leftover = name }
 // Leftover returns what DeleteLater was given, or nil.
 func (r Raw) Leftover() []byte { return r.leftover }
 
+// NoteApplied tells the ensemble's feeds, if it has any, that the transaction applies the part whose entry has that name.
+func (r Raw) NoteApplied(name []byte) {
+	if r.basis.Keys.Records().Feeds > 0 {
+		r.applied = append(r.applied, table.HiddenID(name))
+	}
+}
+
+// Applied returns the ids of those parts.
+func (r Raw) Applied() [][]byte { return r.applied }
+
 // Changed returns the transaction's own change of a key, or nil. It is valid until the next change.
 func (r Raw) Changed(key []byte) *table.Entry {
 	if at := r.find(key); at >= 0 {

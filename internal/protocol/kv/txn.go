@@ -126,6 +126,8 @@ type findings struct {
 	poolNotes
 	// leftover is for Raw.DeleteLater.
 	leftover []byte
+	// applied is for Raw.Applied.
+	applied [][]byte
 	// draft is nil unless this is the Txn of a Draft.
 	draft *Draft
 	queuing

@@ -170,7 +170,9 @@ func (ps Parts) Settle(id []byte, committed bool, position table.Seq) (note []by
 	if !exists {
 		return nil, false
 	}
-	ps.Change(table.Entry{Key: part.Key})
+	if ps.Change(table.Entry{Key: part.Key}); committed {
+		ps.NoteApplied(part.Key)
+	}
 	b := ps.Basis()
 	if position < max(part.Version, table.FirstSeq(b.Generation)) || position >= b.Next {
 		position = 0 // It is from before a loss of this ensemble's data, or was never read here.

@@ -78,6 +78,7 @@ type Cluster struct {
 	// Nodes use the formats of Version, and no release may run that does not know Required. They differ, with
 	// Required ahead, only while an upgrade is being finalized.
 	Version, Required compat.Version
+	Feeds             Feeds
 }
 
 // Apply brings a node's gate up to the cluster's versions.
@@ -180,6 +181,8 @@ const (
 	versionedTag = 'C'
 	// zonedTag is versionedTag with the Zoning, and whether a majority resumes, after the versions.
 	zonedTag = 'Z'
+	// feedsTag and the Feeds come before any of those three.
+	feedsTag = 'F'
 )
 
 // Key implements Record.
@@ -207,6 +210,19 @@ func AppendRecord(b []byte, rec Record, at Revision) []byte {
 
 // ReadRecord decodes what AppendRecord wrote. The result is meaningless if r has failed.
 func ReadRecord(r *codec.Reader) Record {
+	if r.Skip(feedsTag) {
+		feeds := Feeds(r.Text())
+		rec := readRecord(r)
+		c, isCluster := rec.(*Cluster)
+		if r.Require(isCluster); isCluster {
+			c.Feeds = feeds
+		}
+		return rec
+	}
+	return readRecord(r)
+}
+
+func readRecord(r *codec.Reader) Record {
 	var rec Record
 	switch tag := r.Byte(); tag {
 	case nodeTag:
@@ -236,6 +252,9 @@ func ReadRecord(r *codec.Reader) Record {
 }
 
 func (c *Cluster) appendBody(b []byte) []byte {
+	if c.Feeds != "" {
+		b = codec.AppendBytes(append(b, feedsTag), c.Feeds)
+	}
 	if c.Zoning == (Zoning{}) && !c.ResumeWithMajority && !c.MajorityTurningOff {
 		b = append(b, versionedTag, byte(c.Version), byte(c.Required))
 	} else {

@@ -52,7 +52,7 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	isBehind := passes && b.turn().Ahead > 0
 	if passes && !isBehind {
 		var note [64]byte
-		part := marks.Proposal{ID: p.Name(), Note: basket.PartNote{Part: p.Part, Slots: p.Slots}.Append(note[:0]),
+		part := marks.Proposal{ID: p.Name(), Note: noteOf(&p, parts.Basis()).Append(note[:0]),
 			Keys: keysOf(make([][]byte, 0, 16), clauses), Age: p.Age.Microseconds()}
 		if p.Credit == 0 {
 			part.Lockable = &p.Part
@@ -71,6 +71,14 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	tx.NoteMarks(p.Terms.Conditional)
 	vote.Spare = int64(tx.SettleUp(p.Credit))
 	return vote
+}
+
+func noteOf(p *basket.Ballot, b *kv.Basis) basket.PartNote {
+	note := basket.PartNote{Part: p.Part, Slots: p.Slots}
+	if b.Keys.Records().Feeds > 0 && len(p.RequestKey) <= table.MaxKeyBytes {
+		note.RequestKey = p.RequestKey
+	}
+	return note
 }
 
 // isWatched reports whether a subscriber may follow any key of some clauses, or the pool of one.

@@ -21,10 +21,12 @@ const (
 type rooms struct {
 	held          map[quorum.NodeID]int
 	perPeer, fill float64
+	// reserved is what feeds take on each node.
+	reserved int64
 }
 
 func roomsOf(s *meta.State) rooms {
-	r := rooms{held: map[quorum.NodeID]int{}}
+	r := rooms{held: map[quorum.NodeID]int{}, reserved: s.Cluster.Feeds.Reserved()}
 	if !slices.ContainsFunc(s.Nodes(), func(n *meta.Node) bool { return n.Room.PerPeer > 0 }) {
 		return r
 	}
@@ -36,7 +38,7 @@ func roomsOf(s *meta.State) rooms {
 	var peers, used, limit float64
 	for _, n := range s.Nodes() {
 		if r.held[n.ID] > 0 && n.Room.Limit > 0 {
-			peers, used, limit = peers+float64(r.held[n.ID]), used+r.used(n), limit+float64(n.Room.Limit)
+			peers, used, limit = peers+float64(r.held[n.ID]), used+r.used(n), limit+r.limit(n)
 		}
 	}
 	if used > 0 {
@@ -47,12 +49,14 @@ func roomsOf(s *meta.State) rooms {
 
 func (r rooms) used(n *meta.Node) float64 { return float64(r.held[n.ID]) * float64(n.Room.PerPeer) }
 
+func (r rooms) limit(n *meta.Node) float64 { return float64(max(n.Room.Limit-r.reserved, 1)) }
+
 // of returns how many peers a node can hold, or nil if no limit is known.
 func (r rooms) of(n *meta.Node) *int {
 	if r.perPeer == 0 || n.Room.Limit <= 0 {
 		return nil
 	}
-	return new(max(0, r.held[n.ID]+int((r.fill*float64(n.Room.Limit)-r.used(n))/r.perPeer)))
+	return new(max(0, r.held[n.ID]+int((r.fill*r.limit(n)-r.used(n))/r.perPeer)))
 }
 
 // roomOfSmallerHeirs returns how many more peers they can be given. An heir of the same size holds whatever the lost node did.

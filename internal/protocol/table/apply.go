@@ -126,7 +126,7 @@ func (t *Table) count(sign int, at tag, key, value []byte, expiry Timer, kind Ki
 	}
 	t.needs += sign * needsOf(keyBytes, len(value))
 	t.bytes += sign * (keyBytes + len(value))
-	if kind.formOf(value) != RemnantForm {
+	if form := kind.formOf(value); form != RemnantForm && form != FeedForm {
 		t.reserved += sign * (expiry.holdAllowance() + reserveIn(kind, value) + shortAllowance(len(value)))
 	}
 	if kind != Plain {

@@ -20,6 +20,9 @@ func (t *Table) Needs() int {
 // It allows for no spare room, since large values have none.
 func LeastNeeds(keys, bytes int) int { return keys*needsOf(0, 0) + bytes }
 
+// Needs returns what e adds to those of a table.
+func (e *Entry) Needs() int64 { return int64(needsOf(len(e.Key), len(e.Value))) }
+
 func needsOf(keyBytes, valueBytes int) int {
 	// perKey is for its numbers, its slot and its share of a page.
 	const perKey = 26

@@ -36,6 +36,9 @@ const (
 	notedAbsentMarkForm
 	// RemnantForm shows that a request across slots has been applied here, for as long as it may not have been elsewhere.
 	RemnantForm
+	// FeedForm is what an ensemble has recorded for feeds, and GroupForm how far their readers have got.
+	FeedForm
+	GroupForm
 )
 
 func (k Kind) formOf(value []byte) Form {
@@ -122,6 +125,8 @@ type Records struct {
 	Remnants int32
 	// Saved and Marked are about how much memory the entries of those kinds need. Reserved is a part of Saved.
 	Saved, Marked, Reserved int64
+	// Feeds is the part of Table.Needs that has FeedForm. It is zero unless the ensemble has a feed.
+	Feeds int64
 }
 
 // count adds an entry that is not Plain, or takes it off.
@@ -133,6 +138,8 @@ func (r *Records) count(sign, keyBytes int, value []byte, kind Kind) {
 	switch {
 	case kind.formOf(value) == RemnantForm:
 		r.Remnants += int32(sign)
+	case kind.formOf(value) == FeedForm:
+		r.Feeds += int64(sign * needsOf(keyBytes, len(value)))
 	case kind == Saved:
 		bytes := int64(sign) * charge(keyBytes, len(value))
 		if r.Saved += bytes; kind.formOf(value).usesReserve() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/feed"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -147,6 +148,14 @@ func init() {
 	add("tutti.cancel", 2, onStream((*stream).cancelWait), nodesOnly|streamsOnly)
 	add("tutti.positions", 1, onStream((*stream).askPositions), nodesOnly|streamsOnly)
 	add("tutti.token", 2, onStream((*stream).setToken), nodesOnly|streamsOnly)
+
+	add("xgroup", -2, onGateway((*forwarder).xgroup), gatewaysOnly)
+	add("xreadgroup", -7, onGateway((*forwarder).xreadgroup), gatewaysOnly)
+	add("xack", -4, onGateway((*forwarder).xack), gatewaysOnly)
+	add("xpending", -3, onGateway((*forwarder).xpending), gatewaysOnly)
+	add("xautoclaim", -6, onGateway((*forwarder).xautoclaim), gatewaysOnly)
+	add(feed.QuestionCommand, 2, onNode((*local).answerQuestion), nodesOnly)
+	add(feed.OrderCommand, 2, onNode((*local).carryOutOrder), nodesOnly)
 
 	add("tutti.clock", 1, onNode((*local).clock), nodesOnly)
 	add("tutti.hello", -4, onNode((*local).greet), nodesOnly|public|greetless|stateful)

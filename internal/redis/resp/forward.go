@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/prefetch"
+	"github.com/brightgate/tutti/internal/consumer"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/basket"
@@ -71,6 +72,8 @@ type Upstream interface {
 	Scan(arrived time.Time, cursor uint64, count, slot int, options command.Args) (next uint64, keys [][]byte, err *wire.Error)
 	// Wait returns the keys' values and versions as soon as one differs, or nil if none does at the end.
 	Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]table.Entry, *wire.Error)
+	// UseGroup calls use with a group of a feed, and words its error.
+	UseGroup(ctx context.Context, feed, name string, use func(context.Context, *consumer.Group) error) *wire.Error
 	// Close is called when the connection ends.
 	Close()
 }

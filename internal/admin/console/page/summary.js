@@ -19,7 +19,7 @@ function verdict(o) {
   const behind = o.nodes.filter(n => n.up && n.behind).map(n => n.name);
   if (behind.length) return ['warn', `Serving, degraded: ${behind.length > 1 ? count(behind.length, 'node') : behind[0]} catching up`];
   if (degraded || !o.healthy) return ['warn', 'Serving, degraded'];
-  if (o.nodes.some(n => !n.up || n.warnings)) return ['warn', 'Serving, with warnings'];
+  if (o.nodes.some(n => !n.up || n.warnings) || groups(o).some(([, group]) => group.warning)) return ['warn', 'Serving, with warnings'];
   return ['good', 'Healthy'];
 }
 
@@ -35,6 +35,8 @@ function outageAlert(outage) {
     pointing(h('button', what.join(' and ')), {ensemble: ids[0] ?? -1}),
     h('span', sentence(outage.why), !ids.length && ' Clients are served, but no peer can move.'), advice(outage.remedy));
 }
+
+const groups = o => (o.feeds ?? []).flatMap(feed => (feed.groups ?? []).map(group => [`Group ${group.name} of feed ${feed.name}`, group]));
 
 function alerts(o) {
   // An election is over before a banner could be read, and the verdict has it.
@@ -53,6 +55,7 @@ function alerts(o) {
   if (o.healing_lacks_room) all.push(h('div.alert.warn', h('span', 'Healing stops short'), h('span', sentence(o.healing_lacks_room))));
   if (o.outdated) all.push(h('div.alert.warn', h('span', 'May be out of date'), h('span', sentence(o.outdated)), h('span', 'Open the console of another node too.')));
   if (o.returned) all.push(h('div.alert.warn', h('span', 'Lost, but running'), h('span', `${o.returned.why}.`), advice(o.returned.remedy)));
+  for (const [name, group] of groups(o)) if (group.warning) all.push(h('div.alert.warn', h('span', name), h('span', `It ${group.warning}.`)));
   const warned = new Map();
   for (const n of o.nodes) for (const warning of n.warnings ?? []) warned.set(warning, [...warned.get(warning) ?? [], n.name]);
   for (const [warning, names] of warned) all.push(h('div.alert.warn', h('span', some(names)), sentence(warning)));
@@ -71,7 +74,8 @@ function figures(o) {
   const {total, serving} = o.ensembles, up = o.nodes.filter(n => n.up).length;
   const part = (n, all, what, tone) => h('span', h(n < all ? `b.toned.${tone}` : 'b', `${whole(n)} of ${whole(all)}`), ` ${what}`);
   return [part(serving, total, 'ensembles serving', 'bad'), part(up, o.nodes.length, 'nodes up', 'warn'),
-    h('span.dim', `${holdings(o.ensembles)} · ${count(o.peers, 'peer')} · lease ${o.lease}${zoning(o)}`)];
+    h('span.dim', `${holdings(o.ensembles)} · ${count(o.peers, 'peer')} · lease ${o.lease}${zoning(o)}`),
+    ...groups(o).map(([name, group]) => h('span.dim', `${name}: ${whole(group.lag)} behind, by ${group.lag_seconds.toFixed(1)} s`))];
 }
 
 export function drawSummary(o) {

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/admin/operate"
+)
+
+func feedCommand() *cobra.Command {
+	return groupCommand("feed", "Manage feeds, which record every change under some prefixes", addFeedCommand(), listFeedsCommand(), removeFeedCommand())
+}
+
+func addFeedCommand() *cobra.Command {
+	var f admin.Feed
+	var size byteSize
+	cmd := &cobra.Command{
+		Use:   "add NAME",
+		Short: "Start a feed, or change how much one keeps",
+		Long: `Start a feed, or change how much one keeps.
+
+Programs read it with XREADGROUP at a gateway, as the stream feed:NAME. This returns once every
+ensemble records. Each node reserves --max-memory of its memory and of its disk, and a feed that
+has filled that loses its oldest entries.`,
+		Example: "  tutti feed add seats --prefix hall: --keep 6h --max-memory 1GiB",
+		Args:    cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringArrayVar(&f.Prefixes, "prefix", nil, "record the keys that start with this `text`; repeat the flag for more, or give '' for all keys")
+	cmd.Flags().DurationVar(&f.Keep, "keep", 6*time.Hour, "how long an entry is kept, if there is room")
+	cmd.Flags().Var(&size, "max-memory", "the room for entries on each node")
+	cmd.MarkFlagRequired("prefix")
+	cmd.MarkFlagRequired("max-memory")
+	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, args []string) error {
+		if slices.ContainsFunc(f.Prefixes, func(prefix string) bool { return !utf8.ValidString(prefix) }) {
+			return errors.New("a feed's prefix must be UTF-8")
+		}
+		for i, prefix := range f.Prefixes {
+			f.Prefixes[i] = prefixOf(prefix)
+		}
+		f.Name, f.MaxMemory = args[0], int64(size)
+		return o.AddFeed(ctx, f)
+	})
+}
+
+func listFeedsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the feeds, and how far each group of readers is behind", Args: cobra.NoArgs}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, _ []string) error { return o.ListFeeds(ctx, *asJSON) })
+}
+
+func removeFeedCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "remove NAME", Short: "End a feed, and delete its entries and its groups", Args: cobra.ExactArgs(1)}
+	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, args []string) error { return o.RemoveFeed(ctx, args[0]) })
+}

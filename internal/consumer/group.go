@@ -1,0 +1,233 @@
+// Package consumer reads a feed for one of its groups. A gateway and the Go client share it.
+//
+// It keeps nothing that matters. It finds the ensembles that have news (view.go), fetches entries from their leaders, and
+// offers them to the feed's home. Only those that the home has made pending are handed out.
+package consumer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/protocol/feed"
+)
+
+// Cluster is the way to the nodes, with one user's credentials.
+type Cluster interface {
+	Ensembles() int
+	// LeaderNumber tells apart the nodes that are thought to lead slots.
+	LeaderNumber(slot int) int
+	// Ask sends a command to a slot's leader, as often as that takes, and returns its reply.
+	Ask(ctx context.Context, slot int, command string, message []byte) ([]byte, error)
+	// AwaitSpans waits until the requests across slots that this process has answered are applied.
+	AwaitSpans(ctx context.Context)
+}
+
+// patience is how long a step may take. It outlasts a failover.
+const patience = 1400 * time.Millisecond
+
+var (
+	// ErrUnknown wraps the cause when an order that changes the group got no answer.
+	ErrUnknown = errors.New("the feed's home did not answer, so the group may or may not have changed; a consumer should read its pending entries again")
+	// ErrSilent keeps a reader that gets nothing from taking itself for up to date.
+	ErrSilent = errors.New("some ensembles do not answer for the feed, and may have entries; see tutti status")
+)
+
+// Groups has those that one client has lately read. The zero Groups is ready.
+type Groups struct {
+	mu   sync.Mutex
+	read map[[2]string]*Group
+}
+
+// Get returns a group, which need not exist.
+func (gs *Groups) Get(cluster Cluster, feedName, name string) *Group {
+	const mostKept = 128
+	gs.mu.Lock()
+	defer gs.mu.Unlock()
+	g := gs.read[[2]string{feedName, name}]
+	if g == nil {
+		if gs.read == nil || len(gs.read) == mostKept {
+			gs.read = map[[2]string]*Group{}
+		}
+		g = &Group{cluster: cluster, feed: feedName, name: name}
+		gs.read[[2]string{feedName, name}] = g
+	}
+	return g
+}
+
+// A Group may be used by many consumers at once. A feed.Fault is among the errors of every method.
+type Group struct {
+	cluster    Cluster
+	feed, name string
+	// view is nil until the first read. It is replaced whenever the group's feed.Life is found to have changed.
+	view atomic.Pointer[view]
+}
+
+// order sends one to the feed's home.
+func (g *Group) order(ctx context.Context, o feed.Order) (feed.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	o.Feed, o.Group, o.Token = g.feed, g.name, rand.Uint64()|1
+	reply, err := g.cluster.Ask(ctx, feed.Home(g.feed), feed.OrderCommand, o.Append(nil))
+	if onlyReads := o.Verb == feed.Look || o.Verb == feed.List || o.Verb == feed.Sum; err != nil && !onlyReads {
+		err = errors.Join(ErrUnknown, err)
+	}
+	if err != nil {
+		return feed.Result{}, err
+	}
+	r := codec.NewReader(reply)
+	result := feed.ReadResult(&r)
+	if result.Fault != 0 {
+		return result, result.Fault
+	}
+	return result, r.Finish()
+}
+
+// life returns the group's. If there is no such group, it still has the feed's ID.
+func (g *Group) life(ctx context.Context) (feed.Life, error) {
+	result, err := g.order(ctx, feed.Order{Verb: feed.Look})
+	if err == feed.Lost {
+		err = nil
+	}
+	return result.Life, err
+}
+
+// Create makes the group. It starts at the oldest entries that are kept, or else after the newest.
+func (g *Group) Create(ctx context.Context, fromOldest bool) error {
+	switch life, err := g.life(ctx); err {
+	case nil, feed.NotOwner:
+		return feed.GroupExists
+	case feed.NoGroup:
+		return g.place(ctx, feed.Create, life, fromOldest)
+	default:
+		return err
+	}
+}
+
+// Move puts the group where Create would, and forgets its pending entries.
+func (g *Group) Move(ctx context.Context, fromOldest bool) error {
+	life, err := g.life(ctx)
+	if err != nil {
+		return err
+	}
+	return g.place(ctx, feed.Move, life, fromOldest)
+}
+
+func (g *Group) place(ctx context.Context, verb feed.Verb, life feed.Life, fromOldest bool) error {
+	g.cluster.AwaitSpans(ctx)
+	v, began := newView(g.cluster, life), time.Now()
+	for v.refresh(ctx, began, true); !v.hasHeard(began); v.refresh(ctx, began, true) {
+		if time.Since(began) > patience || !wait.For(ctx, pollEvery) {
+			return v.silence()
+		}
+	}
+	o := feed.Order{Verb: verb, Life: life}
+	o.Cursors, o.Generation = v.ends(fromOldest)
+	_, err := g.order(ctx, o)
+	return err
+}
+
+// Destroy deletes the group.
+func (g *Group) Destroy(ctx context.Context) error {
+	life, err := g.life(ctx)
+	if err == nil {
+		// A repeated copy finds the group gone.
+		if _, err = g.order(ctx, feed.Order{Verb: feed.Destroy, Life: life}); err == feed.NoGroup {
+			return nil
+		}
+	}
+	return err
+}
+
+// Acknowledge ends the pending entries that have some ids, and counts them. After a failover the count may be too low.
+func (g *Group) Acknowledge(ctx context.Context, ids []feed.ID) (count int, _ error) {
+	for some := range slices.Chunk(ids, feed.MaxCount) {
+		o := feed.Order{Verb: feed.Acknowledge, Entries: make([]feed.Pending, len(some))}
+		for i, id := range some {
+			o.Entries[i].ID = id
+		}
+		result, err := g.order(ctx, o)
+		if err != nil {
+			return 0, err
+		}
+		count += result.Count
+	}
+	return count, nil
+}
+
+// Holders sums up the pending entries by consumer, in the order of their names.
+func (g *Group) Holders(ctx context.Context) ([]feed.Holder, error) {
+	result, err := g.order(ctx, feed.Order{Verb: feed.Sum})
+	return result.Holders, err
+}
+
+// Pending lists some pending entries. Now is by the clock of their deliveries.
+func (g *Group) Pending(ctx context.Context, s feed.Selection) (_ []feed.Pending, now int64, _ error) {
+	result, err := g.order(ctx, feed.Order{Verb: feed.List, Selection: s})
+	return result.Entries, result.Now, err
+}
+
+// Claim hands some pending entries to a consumer, which may have them already. Rest is where to go on, or zero at the end.
+func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection) (entries []feed.Entry, rest feed.ID, _ error) {
+	result, err := g.order(ctx, feed.Order{Verb: feed.Claim, Consumer: consumer, Selection: s})
+	if err != nil || len(result.Entries) == 0 {
+		return nil, result.Rest, err
+	}
+	v, found := g.viewOf(result.Life), map[feed.ID]feed.Entry{}
+	// A node's answer may be cut short. Each round gets at least the first entry that is missing.
+	for bytes := 0; len(entries) < len(result.Entries) && bytes < feed.MaxBytes; {
+		missing := result.Entries[len(entries):]
+		spans := spansOf(missing)
+		for _, news := range v.fetch(ctx, spans) {
+			if news.Ensemble == spans[0].Ensemble && news.First > spans[0].From {
+				return nil, feed.ID{}, feed.Trimmed
+			}
+			for _, e := range news.Entries {
+				found[e.ID] = e
+			}
+		}
+		for _, p := range missing {
+			e, has := found[p.ID]
+			if !has || bytes >= feed.MaxBytes {
+				break
+			}
+			entries, bytes = append(entries, e), bytes+e.Size()
+		}
+		if len(missing) == len(result.Entries)-len(entries) {
+			return nil, feed.ID{}, errors.Join(ErrUnknown, v.silence())
+		}
+	}
+	if len(entries) < len(result.Entries) {
+		return entries, result.Entries[len(entries)].ID, nil
+	}
+	return entries, result.Rest, nil
+}
+
+// spansOf returns a span for each run of consecutive entries, in the order of their first ones.
+func spansOf(pending []feed.Pending) (spans []feed.Span) {
+	last := map[int]int{}
+	for _, p := range pending {
+		if i, has := last[p.ID.Ensemble()]; has && spans[i].From+uint64(spans[i].Count) == p.ID.Number() {
+			spans[i].Count++
+		} else {
+			last[p.ID.Ensemble()] = len(spans)
+			spans = append(spans, feed.Span{Ensemble: p.ID.Ensemble(), From: p.ID.Number(), Count: 1})
+		}
+	}
+	return spans
+}
+
+func (g *Group) viewOf(life feed.Life) *view {
+	v := g.view.Load()
+	if v == nil || v.life != life {
+		v = newView(g.cluster, life)
+		g.view.Store(v)
+	}
+	return v
+}

@@ -1,0 +1,280 @@
+package consumer
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/feed"
+)
+
+const (
+	// pollEvery is how often each node is asked for news while a reader waits, and how long a slow one is waited for.
+	pollEvery = 25 * time.Millisecond
+	// leastChosen ensembles are looked up at the home together, in case other consumers have had the first ones' entries.
+	leastChosen = 64
+)
+
+// A view is what a process has heard of one group, and of its feed in each ensemble. All of it may be out of date.
+type view struct {
+	cluster Cluster
+	life    feed.Life
+
+	mu      sync.Mutex
+	sources []source
+	// turn is the ensemble with which the next search for entries begins.
+	turn       int
+	generation uint32
+	// trouble is why the last question failed, if any has.
+	trouble error
+	// round is closed once the latest questions for news have all ended.
+	round chan struct{}
+}
+
+// A source is one ensemble.
+type source struct {
+	// first and next are as in feed.News. Delivered is at most the group's feed.Cursor.Next.
+	first, next, delivered uint64
+	// blockedAt, unless zero, is the version of that cursor at which the key of its next entry was pending.
+	blockedAt uint64
+	// heardAt is when the last question that it answered was sent. It is zero while it is silent.
+	heardAt time.Time
+	asking  bool
+}
+
+func (s *source) backlog() uint64 {
+	if s.heardAt.IsZero() {
+		return 0
+	}
+	return max(s.next, s.delivered) - s.delivered
+}
+
+func newView(cluster Cluster, life feed.Life) *view {
+	v := &view{cluster: cluster, life: life, sources: make([]source, cluster.Ensembles()), turn: rand.N(cluster.Ensembles()), round: make(chan struct{})}
+	close(v.round)
+	return v
+}
+
+func (v *view) slotOf(ensemble int) int {
+	first, _ := slot.Range(ensemble, len(v.sources))
+	return first
+}
+
+// questions returns one for each node, with the spans in their order. Silent ensembles get others, so that they hold up no sound ones.
+func (v *view) questions(spans []feed.Span) (all []*feed.Question) {
+	type recipient struct {
+		node   int
+		silent bool
+	}
+	to := map[recipient]*feed.Question{}
+	for _, s := range spans {
+		r := recipient{v.cluster.LeaderNumber(v.slotOf(s.Ensemble)), v.sources[s.Ensemble].heardAt.IsZero()}
+		if to[r] == nil {
+			to[r] = &feed.Question{Feed: v.life.Feed}
+			all = append(all, to[r])
+		}
+		to[r].Spans = append(to[r].Spans, s)
+	}
+	return all
+}
+
+// ask sends a question, and takes in its answer.
+func (v *view) ask(ctx context.Context, q *feed.Question) []feed.News {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+	defer cancel()
+	sent := time.Now()
+	reply, err := v.cluster.Ask(ctx, v.slotOf(q.Spans[0].Ensemble), feed.QuestionCommand, q.Append(nil))
+	r := codec.NewReader(reply)
+	answer := feed.ReadAnswer(&r)
+	if r.Require(!slices.ContainsFunc(answer.News, func(n feed.News) bool { return n.Ensemble >= len(v.sources) })); err == nil {
+		err = r.Finish()
+	}
+
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, span := range q.Spans {
+		s := &v.sources[span.Ensemble]
+		if s.asking = s.asking && span.Count > 0; err != nil {
+			s.heardAt = time.Time{}
+		} else if sent.After(s.heardAt) {
+			s.heardAt = sent
+		}
+	}
+	if err != nil {
+		v.trouble = err
+		return nil
+	}
+	v.generation = max(v.generation, answer.Generation)
+	for _, news := range answer.News {
+		if s := &v.sources[news.Ensemble]; news.Served {
+			s.first, s.next = news.First, max(s.next, news.Next)
+		} else {
+			s.heardAt = time.Time{}
+		}
+	}
+	return answer.News
+}
+
+// refresh asks for news of the ensembles that have not been heard from since some time. It may wait a moment for the answers.
+func (v *view) refresh(ctx context.Context, since time.Time, waits bool) {
+	var spans []feed.Span
+	v.mu.Lock()
+	// A question follows the leader of its first span, so that must not always be one that has none.
+	for i, from := 0, rand.N(len(v.sources)); i < len(v.sources); i++ {
+		ensemble := (from + i) % len(v.sources)
+		if s := &v.sources[ensemble]; !s.asking && s.heardAt.Before(since) {
+			s.asking, spans = true, append(spans, feed.Span{Ensemble: ensemble, From: s.next})
+		}
+	}
+	if questions := v.questions(spans); len(questions) > 0 {
+		round := make(chan struct{})
+		v.round = round
+		go func() {
+			v.askAll(ctx, questions)
+			close(round)
+		}()
+	}
+	round := v.round
+	v.mu.Unlock()
+	if waits {
+		select {
+		case <-round:
+		case <-time.After(pollEvery):
+		}
+	}
+}
+
+func (v *view) askAll(ctx context.Context, questions []*feed.Question) []feed.News {
+	answers := make([][]feed.News, len(questions))
+	var asking sync.WaitGroup
+	for i, q := range questions {
+		asking.Go(func() { answers[i] = v.ask(ctx, q) })
+	}
+	asking.Wait()
+	return slices.Concat(answers...)
+}
+
+// fetch returns the news of some spans, which may lack entries. The first span has at least one, if its ensemble does.
+func (v *view) fetch(ctx context.Context, spans []feed.Span) []feed.News {
+	v.mu.Lock()
+	questions := v.questions(spans)
+	v.mu.Unlock()
+	for _, q := range questions {
+		q.Bytes = feed.MaxBytes / len(questions)
+	}
+	return v.askAll(ctx, questions)
+}
+
+func (v *view) hasHeard(since time.Time) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return !slices.ContainsFunc(v.sources, func(s source) bool { return s.heardAt.Before(since) })
+}
+
+func (v *view) silence() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return errors.Join(ErrSilent, v.trouble)
+}
+
+func (v *view) latestGeneration() uint32 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.generation
+}
+
+// ends returns a cursor at one end of each ensemble's entries.
+func (v *view) ends(oldest bool) (cursors []feed.Cursor, generation uint32) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for i, s := range v.sources {
+		if cursors = append(cursors, feed.Cursor{Ensemble: i, Next: s.next}); oldest {
+			cursors[i].Next = s.first
+		}
+	}
+	return cursors, v.generation
+}
+
+func (v *view) backlog() (entries uint64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for i := range v.sources {
+		entries += v.sources[i].backlog()
+	}
+	return entries
+}
+
+// candidates returns the ensembles that seem to have entries, and leaves those beyond the count to the next reader.
+// Any that seems to have trimmed some comes first, so that a gap is reported at once.
+func (v *view) candidates(count int) []int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	var trimmed, others []int
+	for i, from := 0, v.turn; i < len(v.sources); i++ {
+		switch ensemble := (from + i) % len(v.sources); {
+		case v.sources[ensemble].backlog() == 0:
+		case v.sources[ensemble].first > v.sources[ensemble].delivered:
+			trimmed = append(trimmed, ensemble)
+		default:
+			if others = append(others, ensemble); count > 0 {
+				v.turn, count = ensemble+1, count-v.sources[ensemble].run()
+			}
+		}
+	}
+	return append(trimmed, others...)
+}
+
+// run returns how many entries one reader may get from the source at once.
+func (s *source) run() int { return int(min(s.backlog(), feed.MaxRun)) }
+
+// choose returns the first few candidates, which seem to have so many entries.
+func (v *view) choose(candidates []int, count int) (chosen []feed.Cursor, generation uint32) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, ensemble := range candidates {
+		s := &v.sources[ensemble]
+		if count <= 0 && len(chosen) >= leastChosen && s.first <= s.delivered {
+			break
+		}
+		chosen, count = append(chosen, feed.Cursor{Ensemble: ensemble}), count-s.run()
+	}
+	return chosen, v.generation
+}
+
+// plan takes in some cursors, and returns spans with up to so many entries.
+func (v *view) plan(cursors []feed.Cursor, count int) (spans []feed.Span, _ error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, c := range cursors {
+		s := &v.sources[c.Ensemble]
+		if s.delivered = max(s.delivered, c.Next); s.first > s.delivered {
+			return nil, feed.Trimmed
+		}
+		if count > 0 && s.run() > 0 && (s.blockedAt == 0 || s.blockedAt != c.Version) {
+			span := feed.Span{Ensemble: c.Ensemble, From: s.delivered, Count: min(s.run(), count)}
+			spans, count = append(spans, span), count-span.Count
+		}
+	}
+	return spans, nil
+}
+
+// noteOffer takes in the cursors after an offer of some spans.
+func (v *view) noteOffer(spans []feed.Span, cursors []feed.Cursor) {
+	from := make(map[int]uint64, len(spans))
+	for _, span := range spans {
+		from[span.Ensemble] = span.From
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, c := range cursors {
+		s := &v.sources[c.Ensemble]
+		if s.delivered = max(s.delivered, c.Next); c.Next == from[c.Ensemble] {
+			s.blockedAt = c.Version
+		}
+	}
+}

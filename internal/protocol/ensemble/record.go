@@ -1,0 +1,15 @@
+package ensemble
+
+import (
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/recorder"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// record adds the feeds' entries to the changes of a write that is about to be applied. The leader's horizon must be
+// that of the write already. Only a request settles marks, so the transaction that ran last is the one that tells their fates.
+func (l *leadership) record(seq table.Seq, changes []table.Entry) []table.Entry {
+	p, env := l.peer, l.peer.env
+	w := recorder.Write{Keys: &p.Keys, Horizon: l.expiry.horizon, Seq: seq, Now: l.shownTimes(env.Instant), Applied: kv.Raw{Txn: &env.txn}.Applied()}
+	return l.recorder.Record(&w, changes, &env.recording)
+}

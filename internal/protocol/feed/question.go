@@ -1,0 +1,88 @@
+package feed
+
+import (
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/slot"
+)
+
+// QuestionCommand, with a Question, replies with an Answer. It goes to the leader of the first span's ensemble.
+const QuestionCommand = "tutti.entries"
+
+const (
+	// MaxCount bounds the entries that one command handles.
+	MaxCount = 10_000
+	// MaxBytes is the size at which a reply takes no further entry.
+	MaxBytes = 8 << 20
+)
+
+// A Question asks one node about all the ensembles that it is thought to lead.
+type Question struct {
+	Feed uint64
+	// Bytes is the size at which the answer is to take no further entry.
+	Bytes int
+	Spans []Span
+}
+
+// A Span asks for some of an ensemble's entries. With a Count of zero, it only asks whether From is still the next number.
+type Span struct {
+	Ensemble int
+	From     uint64
+	Count    int
+}
+
+// Append encodes q.
+func (q *Question) Append(b []byte) []byte {
+	return appendList(codec.AppendUint(codec.AppendUint(b, q.Feed), q.Bytes), q.Spans, func(s Span, b []byte) []byte {
+		return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Ensemble), s.From), s.Count)
+	})
+}
+
+// ReadQuestion decodes what Question.Append wrote.
+func ReadQuestion(r *codec.Reader) Question {
+	q := Question{Feed: r.Uint(), Bytes: r.UintUpTo(MaxBytes)}
+	q.Spans = readList(r, slot.Count, func(r *codec.Reader) Span { return Span{r.UintUpTo(slot.Count - 1), r.Uint(), r.UintUpTo(MaxCount)} })
+	r.Require(len(q.Spans) > 0)
+	return q
+}
+
+// An Answer has news of each span, in order, unless its From is the ensemble's next number.
+type Answer struct {
+	// Generation is the latest among the ensembles that were read.
+	Generation uint32
+	News       []News
+}
+
+// News is how one ensemble's committed entries stand.
+type News struct {
+	Ensemble int
+	// Served is false, and the rest zero, unless the node leads the ensemble, and that records the feed.
+	Served bool
+	// First is the number of the oldest entry that is kept, and Next the one that a new entry would get.
+	First, Next uint64
+	// Entries start at the span's From. There are none if that is before First.
+	Entries []Entry
+}
+
+// Append encodes a.
+func (a *Answer) Append(b []byte) []byte {
+	return appendList(codec.AppendUint(b, a.Generation), a.News, func(n News, b []byte) []byte {
+		b = codec.AppendUint(codec.AppendUint(codec.AppendBool(codec.AppendUint(b, n.Ensemble), n.Served), n.First), n.Next)
+		var request []byte
+		return appendList(b, n.Entries, func(e Entry, b []byte) []byte {
+			b, request = e.Append(e.ID.append(b), request), e.Request
+			return b
+		})
+	})
+}
+
+// ReadAnswer decodes what Answer.Append wrote.
+func ReadAnswer(r *codec.Reader) Answer {
+	return Answer{uint32(r.Uint()), readList(r, slot.Count, func(r *codec.Reader) News {
+		var e Entry
+		return News{r.UintUpTo(slot.Count - 1), r.Bool(), r.Uint(), r.Uint(), readList(r, MaxCount, func(r *codec.Reader) Entry {
+			e.ID = readID(r)
+			e.Read(r)
+			return e
+		})}
+	})}
+}

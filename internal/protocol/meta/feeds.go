@@ -1,0 +1,66 @@
+package meta
+
+import (
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// Feed says which changes are recorded under a name, and how many are kept.
+type Feed struct {
+	// ID is never used again, even if the name is.
+	ID       uint64
+	Name     string
+	Prefixes []string
+	Keep     time.Duration
+	// MaxMemory is what each node reserves for the entries of all its peers.
+	MaxMemory int64
+	// Generation is the latest that any ensemble had when the feed was added.
+	Generation uint32
+}
+
+// Covers reports whether the feed records a key.
+func (f *Feed) Covers(key []byte) bool {
+	return slices.ContainsFunc(f.Prefixes, func(prefix string) bool {
+		return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix
+	})
+}
+
+// Feeds is an encoded list of feeds. As a string, it leaves a Cluster comparable.
+type Feeds string
+
+// FeedsOf encodes a list.
+func FeedsOf(list []Feed) Feeds {
+	var b []byte
+	for _, f := range list {
+		b = codec.AppendUint(codec.AppendBytes(codec.AppendUint(b, f.ID), f.Name), len(f.Prefixes))
+		for _, prefix := range f.Prefixes {
+			b = codec.AppendBytes(b, prefix)
+		}
+		b = codec.AppendUint(codec.AppendInt(codec.AppendInt(b, f.Keep), f.MaxMemory), f.Generation)
+	}
+	return Feeds(b)
+}
+
+// List decodes the feeds.
+func (fs Feeds) List() (list []Feed) {
+	for r := codec.NewReader([]byte(fs)); r.More(); {
+		f := Feed{ID: r.Uint(), Name: r.Text()}
+		for range r.Count(1) {
+			f.Prefixes = append(f.Prefixes, r.Text())
+		}
+		f.Keep, f.MaxMemory, f.Generation = time.Duration(r.Int()), r.Int(), quorum.ReadGeneration(&r)
+		list = append(list, f)
+	}
+	return list
+}
+
+// Reserved returns the room that the feeds take on each node, whether they are full or not.
+func (fs Feeds) Reserved() (bytes int64) {
+	for _, f := range fs.List() {
+		bytes += f.MaxMemory
+	}
+	return bytes
+}

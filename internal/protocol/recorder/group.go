@@ -1,0 +1,248 @@
+package recorder
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/feed"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+)
+
+// A Step is the kv.Op that carries out a group's order, at the feed's home.
+//
+// It keeps each key's entries in order by one rule: an entry is given to a consumer only if every earlier entry of its key
+// has been acknowledged, comes in the same reply or, unless the entry is new, is pending for that same consumer.
+type Step struct {
+	Rights
+	Order  feed.Order
+	Result feed.Result
+	// Ensembles is how many the cluster has.
+	Ensembles int
+
+	all   *roster
+	group *group
+}
+
+// Run implements kv.Op.
+func (s *Step) Run(tx *kv.Txn) {
+	// Readers must be able to catch up on a full cluster, and what they store is bounded.
+	tx.Urge(kv.Settling)
+	s.Result = feed.Result{Now: int64(kv.Raw{Txn: tx}.Basis().Now.Elapsed)}
+	s.Result.Fault = s.run(kv.Raw{Txn: tx})
+}
+
+func (s *Step) run(tx kv.Raw) feed.Fault {
+	o, feeds := &s.Order, readCatalog(load(tx, catalogName)).feeds
+	i := slices.IndexFunc(feeds, func(f meta.Feed) bool { return f.Name == o.Feed })
+	if i < 0 {
+		return feed.NoFeed
+	}
+	if !s.mayRead(&feeds[i]) {
+		return feed.Outside
+	}
+	s.all, s.Result.Life.Feed = loadRoster(tx, feeds[i].ID), feeds[i].ID
+	at := slices.IndexFunc(s.all.groups, func(g group) bool { return g.name == o.Group })
+	if at < 0 && o.Verb == feed.Create {
+		return s.create(&feeds[i])
+	} else if at < 0 {
+		return feed.NoGroup
+	}
+	s.group = &s.all.groups[at]
+	s.Result.Life.Token = s.group.token
+	switch {
+	case (o.Verb == feed.Create || o.Verb == feed.Move) && s.group.token == o.Token:
+		return 0
+	case o.Verb == feed.Create:
+		return feed.GroupExists
+	case !s.Writes && s.group.owner != s.User:
+		return feed.NotOwner
+	case (o.Verb == feed.Move || o.Verb == feed.Destroy || o.Verb == feed.Deliver) && o.Life != s.Result.Life:
+		return feed.Outdated
+	case (o.Verb == feed.Look || o.Verb == feed.Deliver || o.Verb == feed.Claim) && s.latestGeneration() > s.group.generation:
+		return feed.Lost
+	}
+	switch o.Verb {
+	case feed.Look:
+		for _, c := range o.Cursors {
+			s.Result.Cursors = append(s.Result.Cursors, s.all.cursor(s.group, c.Ensemble).Cursor)
+		}
+	case feed.Move:
+		s.move(s.latestGeneration())
+	case feed.Destroy:
+		s.all.destroy(at)
+	case feed.Deliver:
+		return s.deliver()
+	case feed.Acknowledge:
+		s.acknowledge()
+	case feed.List, feed.Claim:
+		s.pick()
+	case feed.Sum:
+		s.sum()
+	}
+	return 0
+}
+
+func (s *Step) latestGeneration() uint32 {
+	b := s.all.tx.Basis()
+	return max(s.Order.Generation, b.Generation, b.LastLoss)
+}
+
+func (s *Step) create(f *meta.Feed) feed.Fault {
+	switch {
+	case s.Order.Life.Feed != f.ID:
+		return feed.Outdated
+	case len(s.all.groups) == feed.MaxGroups:
+		return feed.ManyGroups
+	}
+	s.all.groups = append(s.all.groups, group{name: s.Order.Group, owner: s.User, number: s.all.freeNumber(), ensembles: s.Ensembles})
+	s.group = &s.all.groups[len(s.all.groups)-1]
+	if s.all.tx.Basis().Generation > f.Generation {
+		// The group may have been lost with this ensemble's data. Readers create theirs at every start, and would never know.
+		s.move(f.Generation)
+	} else {
+		s.move(s.latestGeneration())
+	}
+	return 0
+}
+
+func (s *Step) move(generation uint32) {
+	next := make([]uint64, s.group.ensembles)
+	for _, c := range s.Order.Cursors {
+		if c.Ensemble < len(next) {
+			next[c.Ensemble] = c.Next
+		}
+	}
+	for ensemble := range next {
+		if c := s.all.cursor(s.group, ensemble); c.Next != next[ensemble] || len(c.pending) > 0 {
+			c.Next, c.pending = next[ensemble], nil
+			s.all.store(s.group, c)
+		}
+	}
+	s.group.token, s.group.generation, s.Result.Life.Token = s.Order.Token, generation, s.Order.Token
+	s.all.save()
+}
+
+// byEnsemble gives each run of the order's entries that are from one ensemble to visit, and stores the cursors that it has changed.
+func (s *Step) byEnsemble(visit func(c *cursor, entries []feed.Pending) (changed bool)) {
+	entries := slices.Clone(s.Order.Entries)
+	slices.SortStableFunc(entries, func(a, b feed.Pending) int { return cmp.Compare(a.ID.Ensemble(), b.ID.Ensemble()) })
+	for len(entries) > 0 && entries[0].ID.Ensemble() < s.group.ensembles {
+		c, n := s.all.cursor(s.group, entries[0].ID.Ensemble()), 1
+		for n < len(entries) && entries[n].ID.Ensemble() == c.Ensemble {
+			n++
+		}
+		if visit(c, entries[:n]) {
+			s.all.store(s.group, c)
+		}
+		if entries = entries[n:]; s.Order.Verb == feed.Deliver {
+			s.Result.Cursors = append(s.Result.Cursors, c.Cursor)
+		}
+	}
+	s.saveIfChanged()
+}
+
+func (s *Step) saveIfChanged() {
+	if len(s.all.tx.Changes()) > 0 {
+		s.all.save()
+	}
+}
+
+func (s *Step) deliver() feed.Fault {
+	delivery := feed.Delivery{Consumer: s.Order.Consumer, Token: s.Order.Token, At: s.Result.Now, Times: 1}
+	s.byEnsemble(func(c *cursor, offered []feed.Pending) bool {
+		var pendingKeys map[uint32]bool
+		if len(c.pending) > 0 {
+			pendingKeys = make(map[uint32]bool, len(c.pending))
+		}
+		for _, p := range c.pending {
+			if pendingKeys[p.KeyHash] = true; p.Token == delivery.Token {
+				s.Result.Entries = append(s.Result.Entries, p) // An earlier copy of the order has delivered it.
+			}
+		}
+		room := min(feed.MaxRun-len(c.pending), feed.MaxPending-s.group.pending)
+		for _, p := range offered[:min(len(offered), room)] {
+			if p.ID.Number() != c.Next || pendingKeys[p.KeyHash] {
+				break
+			}
+			p.Delivery = delivery
+			c.Next, c.pending, s.Result.Entries = c.Next+1, append(c.pending, p), append(s.Result.Entries, p)
+		}
+		return len(c.pending) > c.counted
+	})
+	if len(s.Result.Entries) == 0 && s.group.pending == feed.MaxPending {
+		return feed.ManyPending
+	}
+	return 0
+}
+
+func (s *Step) acknowledge() {
+	s.byEnsemble(func(c *cursor, named []feed.Pending) bool {
+		byID := func(a, b feed.Pending) int { return a.ID.Compare(b.ID) }
+		slices.SortFunc(named, byID)
+		c.pending = slices.DeleteFunc(c.pending, func(p feed.Pending) bool {
+			_, found := slices.BinarySearchFunc(named, p, byID)
+			return found
+		})
+		s.Result.Count += c.counted - len(c.pending)
+		return len(c.pending) < c.counted
+	})
+}
+
+// pick serves List and Claim.
+func (s *Step) pick() {
+	type held struct {
+		*feed.Pending
+		in *cursor
+	}
+	var all []held
+	for c := range s.all.busy(s.group) {
+		for i := range c.pending {
+			all = append(all, held{&c.pending[i], c})
+		}
+	}
+	slices.SortFunc(all, func(a, b held) int { return a.ID.Compare(b.ID) })
+	o, claims := &s.Order, s.Order.Verb == feed.Claim
+	othersKeys, changed := map[uint32]bool{}, map[int]*cursor{}
+	for _, p := range all {
+		repeated := claims && p.Token == o.Token
+		idle := time.Duration(max(s.Result.Now-p.At, 0)) * time.Microsecond
+		wanted := p.ID.Compare(o.From) >= 0 && p.ID.Compare(o.To) <= 0 && (o.Holder == "" || p.Consumer == o.Holder) && idle >= o.MinIdle
+		if !repeated && (!wanted || claims && othersKeys[p.KeyHash]) {
+			if claims && p.Consumer != o.Consumer {
+				othersKeys[p.KeyHash] = true
+			}
+			continue
+		}
+		if len(s.Result.Entries) == o.Count {
+			s.Result.Rest = p.ID
+			break
+		}
+		if claims && !repeated {
+			p.Delivery = feed.Delivery{Consumer: o.Consumer, Token: o.Token, At: s.Result.Now, Times: p.Times + 1}
+			changed[p.in.Ensemble] = p.in
+		}
+		s.Result.Entries = append(s.Result.Entries, *p.Pending)
+	}
+	for _, ensemble := range slices.Sorted(maps.Keys(changed)) {
+		s.all.store(s.group, changed[ensemble])
+	}
+	s.saveIfChanged()
+}
+
+func (s *Step) sum() {
+	holders := map[string]feed.Holder{}
+	for c := range s.all.busy(s.group) {
+		for _, p := range c.pending {
+			h := holders[p.Consumer]
+			h.Consumer = p.Consumer
+			h.Add(1, p.ID, p.ID)
+			holders[p.Consumer] = h
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(holders)) {
+		s.Result.Holders = append(s.Result.Holders, holders[name])
+	}
+}

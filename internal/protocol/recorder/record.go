@@ -1,0 +1,166 @@
+package recorder
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/feed"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// A Write is one that a leader is about to apply.
+type Write struct {
+	// Keys does not have it yet, but Horizon is the one that holds afterwards.
+	Keys    *table.Table
+	Horizon *table.Horizon
+	Seq     table.Seq
+	// Now must have a time of day, if only a guess.
+	Now table.Times
+	// Applied has the ids of the parts that it applies. Any other mark that it takes away is released.
+	Applied [][]byte
+}
+
+// A Recorder saves a leader from decoding its catalog for each write. The zero Recorder is ready.
+type Recorder struct {
+	version table.Seq
+	feeds   []meta.Feed
+}
+
+// Scratch is memory that the writes of one lane use in turn.
+type Scratch struct {
+	noted []feed.Change
+	bytes []byte
+}
+
+// Record adds to a write's changes the pages that tell of them. Those are good until the scratch is used again.
+func (r *Recorder) Record(w *Write, changes []table.Entry, s *Scratch) []table.Entry {
+	if stored, _ := w.Keys.Get(catalogName); stored.Version != r.version {
+		r.version, r.feeds = stored.Version, readCatalog(stored).feeds
+	}
+	const worthKeeping = 1 << 20
+	if s.bytes = s.bytes[:0]; cap(s.bytes) > worthKeeping {
+		*s = Scratch{}
+	}
+	own := changes
+	for i := range r.feeds {
+		for j := range own {
+			if change := &own[j]; r.feeds[i].Covers(change.Key) && !table.IsReserved(change.Key) {
+				s.noted = w.note(s.noted, change)
+			}
+		}
+		if len(s.noted) > 0 {
+			nameRequest(s.noted, own)
+			changes = s.shelve(w, r.feeds[i].ID, changes)
+			s.noted = slices.Delete(s.noted, 0, len(s.noted))
+		}
+	}
+	return changes
+}
+
+// note appends what clients can see of a change. A mark shows its key as it was, so a prepare and a release show nothing,
+// unless they do away with a key that has ended. So does a guard, and a change in a pool's sums.
+func (w *Write) note(noted []feed.Change, change *table.Entry) []feed.Change {
+	old, _ := w.Keys.Get(change.Key)
+	if old.IsMark() && !change.IsMark() {
+		if m := table.ReadMark(old); slices.ContainsFunc(w.Applied, func(id []byte) bool { return bytes.Equal(id, m.Writer) }) {
+			return w.noteApply(noted, &m, change)
+		}
+	}
+	old = old.Unmarked()
+	was, existed := old.Shown()
+	is, exists := change.Shown()
+	switch {
+	case existed && exists && was.Version == is.Version:
+		return noted
+	case existed && w.Horizon.Ends(old):
+		noted = append(noted, w.gone(feed.Expired, change.Key, old.Expiry))
+	case existed && !exists:
+		noted = append(noted, w.gone(feed.Deleted, change.Key, 0))
+	}
+	if exists {
+		noted = append(noted, w.set(is))
+	}
+	return noted
+}
+
+// noteApply is note for a mark whose request has committed. That happened before the key's old timer ended, whatever
+// the horizon says by now. But the new timer may have ended too.
+func (w *Write) noteApply(noted []feed.Change, m *table.Mark, change *table.Entry) []feed.Change {
+	from := len(noted)
+	_, existed := m.Base.Shown()
+	intent, intended := m.Intent.Shown()
+	switch is, exists := change.Shown(); {
+	case exists:
+		noted = append(noted, w.set(is))
+	case intended:
+		noted = append(noted, w.set(intent), w.gone(feed.Expired, change.Key, intent.Expiry))
+	case existed:
+		noted = append(noted, w.gone(feed.Deleted, change.Key, 0))
+	}
+	if len(noted) > from {
+		part, _ := w.Keys.Get(table.HiddenName(table.PartForm, m.Writer))
+		note, _ := part.PartNote()
+		noted[from].Request = basket.ReadPartNote(note).RequestKey
+	}
+	return noted
+}
+
+func (w *Write) set(shown table.Entry) feed.Change {
+	return feed.Change{Cause: feed.Set, Key: shown.Key, Value: shown.Value, Version: uint64(shown.Version), Expires: w.endOf(shown.Expiry)}
+}
+
+func (w *Write) gone(cause feed.Cause, key []byte, timer table.Timer) feed.Change {
+	return feed.Change{Cause: cause, Key: key, Version: uint64(w.Seq), Expires: w.endOf(timer)}
+}
+
+func (w *Write) endOf(t table.Timer) uint64 { return milliseconds(t.EndsAt(w.Now)) }
+
+func milliseconds(t table.Wall) uint64 { return uint64(max(t, 0)) / 1000 }
+
+// nameRequest gives changes the key under which their write saves a reply, if it saves exactly one.
+func nameRequest(noted []feed.Change, changes []table.Entry) {
+	var request []byte
+	for i := range changes {
+		if _, _, saves := changes[i].SavedReply(); saves && request != nil {
+			return
+		} else if saves {
+			request = changes[i].Key
+		}
+	}
+	for i := range noted {
+		if noted[i].Request == nil && noted[i].Cause != feed.Expired {
+			noted[i].Request = request
+		}
+	}
+}
+
+// shelve appends the pages of what has been noted, and the feed's new shelf.
+func (s *Scratch) shelve(w *Write, id uint64, changes []table.Entry) []table.Entry {
+	shelf, _ := shelfIn(w.Keys, id)
+	if shelf.Newest = max(shelf.Newest, milliseconds(w.Now.Wall)); shelf.First == shelf.Next {
+		shelf.Oldest = shelf.Newest
+	}
+	for rest := s.noted; len(rest) > 0; {
+		name := s.keep(pageName(s.bytes, id, shelf.Next))
+		b, count, request := codec.AppendUint(append(s.bytes, byte(table.FeedForm), 0), shelf.Newest), 0, []byte(nil)
+		for ; count < min(len(rest), pageEntries) && len(b)-len(s.bytes) < pageBytes; count++ {
+			b, request = rest[count].Append(b, request), rest[count].Request
+		}
+		page := hidden(name, s.keep(b), w.Seq)
+		page.Value[1] = byte(count)
+		changes, rest = append(changes, page), rest[count:]
+		shelf.Next, shelf.Bytes = shelf.Next+uint64(count), shelf.Bytes+page.Needs()
+	}
+	name := s.keep(shelfName(s.bytes, id))
+	return append(changes, hidden(name, s.keep(shelf.append(s.bytes)), w.Seq))
+}
+
+// keep takes the scratch's bytes with something appended, and returns that.
+func (s *Scratch) keep(longer []byte) []byte {
+	added := slices.Clip(longer[len(s.bytes):])
+	s.bytes = longer
+	return added
+}

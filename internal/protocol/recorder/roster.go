@@ -1,0 +1,114 @@
+package recorder
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/feed"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// A roster lists a feed's groups. It is stored at the feed's home if there are any, and written with every change of one.
+type roster struct {
+	tx     kv.Raw
+	feed   uint64
+	groups []group
+}
+
+type group struct {
+	name, owner string
+	// number stands for the name in those of its cursors.
+	number int
+	// token is that of its feed.Life.
+	token uint64
+	// generation is the latest whose losses it has accepted.
+	generation uint32
+	// ensembles is the cluster's, and pending the sum over the group's cursors.
+	ensembles, pending int
+}
+
+func rosterName(feed uint64) []byte {
+	return codec.AppendUint(table.HiddenName(table.GroupForm, nil), feed)
+}
+
+func loadRoster(tx kv.Raw, id uint64) *roster {
+	all := &roster{tx: tx, feed: id}
+	stored := load(tx, rosterName(id))
+	for r := stored.Fields(); r.More(); {
+		all.groups = append(all.groups, group{r.Text(), r.Text(), r.UintUpTo(feed.MaxGroups), r.Fixed(), uint32(r.Uint()), r.UintUpTo(slot.Count), r.UintUpTo(feed.MaxPending)})
+	}
+	return all
+}
+
+func (all *roster) save() {
+	if len(all.groups) == 0 {
+		all.tx.Change(table.Entry{Key: rosterName(all.feed)})
+		return
+	}
+	b := []byte{byte(table.GroupForm)}
+	for _, g := range all.groups {
+		b = codec.AppendFixed(codec.AppendUint(codec.AppendBytes(codec.AppendBytes(b, g.name), g.owner), g.number), g.token)
+		b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, g.generation), g.ensembles), g.pending)
+	}
+	all.tx.Change(hidden(rosterName(all.feed), b, all.tx.Basis().Next))
+}
+
+// freeNumber returns the least that no group has.
+func (all *roster) freeNumber() (number int) {
+	for slices.ContainsFunc(all.groups, func(g group) bool { return g.number == number }) {
+		number++
+	}
+	return number
+}
+
+func (all *roster) destroy(at int) {
+	g := &all.groups[at]
+	for ensemble := range g.ensembles {
+		if c := all.cursor(g, ensemble); c.Version != 0 {
+			all.tx.Change(table.Entry{Key: c.name})
+		}
+	}
+	all.groups = slices.Delete(all.groups, at, at+1)
+	all.save()
+}
+
+// A cursor is a group's position in one ensemble. One that is not stored is at zero.
+type cursor struct {
+	feed.Cursor
+	name []byte
+	// pending is in the order of the entries' numbers, which are all below Next. Counted is how many the group's sum has.
+	pending []feed.Pending
+	counted int
+}
+
+func (all *roster) cursor(g *group, ensemble int) *cursor {
+	c := &cursor{name: codec.AppendUint(codec.AppendUint(rosterName(all.feed), g.number), ensemble)}
+	stored := load(all.tx, c.name)
+	r := stored.Fields()
+	c.Cursor = feed.Cursor{Ensemble: ensemble, Next: r.Uint(), Version: uint64(stored.Version)}
+	c.pending = feed.ReadPending(&r)
+	c.counted = len(c.pending)
+	return c
+}
+
+// store leaves the roster to be saved.
+func (all *roster) store(g *group, c *cursor) {
+	seq := all.tx.Basis().Next
+	g.pending, c.counted, c.Version = g.pending+len(c.pending)-c.counted, len(c.pending), uint64(seq)
+	all.tx.Change(hidden(c.name, feed.AppendPending(codec.AppendUint([]byte{byte(table.GroupForm)}, c.Next), c.pending), seq))
+}
+
+// busy yields a group's cursors that have pending entries.
+func (all *roster) busy(g *group) iter.Seq[*cursor] {
+	return func(yield func(*cursor) bool) {
+		for ensemble, left := 0, g.pending; left > 0 && ensemble < g.ensembles; ensemble++ {
+			c := all.cursor(g, ensemble)
+			if left -= len(c.pending); len(c.pending) > 0 && !yield(c) {
+				return
+			}
+		}
+	}
+}

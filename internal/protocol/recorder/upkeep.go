@@ -1,0 +1,209 @@
+package recorder
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// A write that is recorded never trims. Each node looks over all its peers now and then, and gives those that it leads chores.
+// So a busy ensemble may have nearly all of a feed's memory, and it is the oldest entries on the node that go.
+
+const (
+	// A feed that is too large, or too old, loses one part in this many. So trimming takes few writes.
+	trimParts = 8
+	// trimmedPerWrite bounds the pages that one write deletes.
+	trimmedPerWrite = 256
+)
+
+// A Survey is what a node's peers hold of each feed.
+type Survey struct {
+	settings *meta.Cluster
+	Feeds    []meta.Feed
+	// Stocks has a list for each of the Feeds.
+	Stocks [][]Stock
+	chores []Chore
+}
+
+// A Stock is one peer's shelf.
+type Stock struct {
+	Shelf
+	Ensemble quorum.EnsembleID
+	// Serves is set if the peer is a leader with a lease, and its catalog is committed. Every later write is then recorded.
+	Serves bool
+}
+
+// A Chore is work for an ensemble's leader.
+type Chore struct {
+	Ensemble quorum.EnsembleID
+	Task
+}
+
+// A Task is an op that is to be run again until it is done. It is safe to give up, or to run late.
+type Task interface {
+	kv.Op
+	Done() bool
+}
+
+// NewSurvey begins one, given the node's copy of the cluster's settings.
+func NewSurvey(settings *meta.Cluster) *Survey {
+	feeds := settings.Feeds.List()
+	return &Survey{settings: settings, Feeds: feeds, Stocks: make([][]Stock, len(feeds))}
+}
+
+// Add looks at one peer. If that leads with a lease, committed is its last such write.
+func (s *Survey) Add(id quorum.EnsembleID, keys *table.Table, leads bool, committed table.Seq) {
+	var stored table.Entry
+	if leads {
+		stored, _ = keys.Get(catalogName)
+	}
+	for i := range s.Feeds {
+		if shelf, version := shelfIn(keys, s.Feeds[i].ID); version != 0 {
+			s.Stocks[i] = append(s.Stocks[i], Stock{shelf, id, leads && stored.Version <= committed})
+		}
+	}
+	if !leads {
+		return
+	}
+	r := stored.Fields()
+	revision, feeds := meta.Revision(r.Uint()), r.Bytes()
+	if hasRetired := r.More(); hasRetired || revision < s.settings.Revision && string(feeds) != string(s.settings.Feeds) {
+		s.chores = append(s.chores, Chore{id, &adoption{settings: s.settings}})
+	}
+}
+
+// Chores returns what the node's leaders are to do. Now is zero if the time of day is not known.
+func (s *Survey) Chores(now table.Wall) []Chore {
+	chores := s.chores
+	for i, f := range s.Feeds {
+		keep, cutoff := uint64(f.Keep.Milliseconds()), uint64(0)
+		if total := BytesSince(s.Stocks[i], 0); total > f.MaxMemory {
+			cutoff = uint64(sort.Search(math.MaxInt64/1000, func(t int) bool { return BytesSince(s.Stocks[i], uint64(t)) <= f.MaxMemory-f.MaxMemory/trimParts }))
+		}
+		for _, stock := range s.Stocks[i] {
+			switch {
+			case !stock.Serves || stock.First == stock.Next:
+			case stock.Oldest+keep+keep/trimParts < milliseconds(now) && cutoff+keep <= milliseconds(now):
+				chores = append(chores, Chore{stock.Ensemble, &trim{feed: f.ID, before: milliseconds(now) - keep, bytes: math.MaxInt64}})
+			case stock.Oldest < cutoff:
+				// The estimate may be far out. Both bounds hold, and what they spare is found by the next survey.
+				chores = append(chores, Chore{stock.Ensemble, &trim{feed: f.ID, before: cutoff, bytes: stock.Bytes - stock.BytesSince(cutoff)}})
+			}
+		}
+	}
+	return chores
+}
+
+// BytesSince estimates the memory of the entries from some time on, as if they had come at an even pace.
+func (s Shelf) BytesSince(time uint64) int64 {
+	switch {
+	case time <= s.Oldest:
+		return s.Bytes
+	case time > s.Newest:
+		return 0
+	}
+	return int64(float64(s.Bytes) * float64(s.Newest+1-time) / float64(s.Newest+1-s.Oldest))
+}
+
+// BytesSince is the sum of Shelf.BytesSince.
+func BytesSince(stocks []Stock, time uint64) (bytes int64) {
+	for i := range stocks {
+		bytes += stocks[i].BytesSince(time)
+	}
+	return bytes
+}
+
+// trim deletes a feed's oldest pages, as long as they are from before some time, and until it has freed so many bytes.
+type trim struct {
+	feed, before uint64
+	bytes        int64
+	// leaves is the size at which the shelf is to be left, once the first run has set it.
+	leaves     int64
+	began, end bool
+}
+
+func (t *trim) Done() bool { return t.end }
+
+func (t *trim) Run(txn *kv.Txn) {
+	tx := kv.Raw{Txn: txn}
+	tx.Urge(kv.Settling)
+	b := tx.Basis()
+	shelf, version := shelfIn(b.Keys, t.feed)
+	if !t.began {
+		t.began, t.leaves = true, shelf.Bytes-t.bytes
+	}
+	deleted := 0
+	for t.end = true; shelf.First < shelf.Next; deleted++ {
+		p := mustFind(b.Keys, t.feed, shelf.First)
+		// Readers take First for committed, so only a committed page may be passed.
+		if shelf.Oldest = p.time; p.time >= t.before || shelf.Bytes <= t.leaves || p.version > b.Committed {
+			break
+		}
+		if deleted == trimmedPerWrite {
+			t.end = false
+			break
+		}
+		tx.Change(table.Entry{Key: pageName(nil, t.feed, p.first)})
+		shelf.First, shelf.Bytes = p.first+p.count, shelf.Bytes-p.needs
+	}
+	if deleted > 0 && version != 0 {
+		tx.Change(hidden(shelfName(nil, t.feed), shelf.append(nil), b.Next))
+	}
+}
+
+// adoption brings the catalog up to some settings, and then deletes what is left of the feeds that have been removed.
+type adoption struct {
+	settings *meta.Cluster
+	end      bool
+}
+
+func (a *adoption) Done() bool { return a.end }
+
+func (a *adoption) Run(txn *kv.Txn) {
+	tx := kv.Raw{Txn: txn}
+	tx.Urge(kv.Settling)
+	c := readCatalog(load(tx, catalogName))
+	switch {
+	case c.revision < a.settings.Revision && meta.FeedsOf(c.feeds) != a.settings.Feeds:
+		c.adopt(tx, a.settings)
+		tx.Change(c.entry(tx.Basis().Next))
+	case len(c.retired) > 0 && erase(tx, c.retired[0]):
+		c.retired = c.retired[1:]
+		tx.Change(c.entry(tx.Basis().Next))
+	}
+	a.end = len(c.retired) == 0 || len(tx.Changes()) == 0
+}
+
+func (c *catalog) adopt(tx kv.Raw, settings *meta.Cluster) {
+	feeds := settings.Feeds.List()
+	for _, old := range c.feeds {
+		if !slices.ContainsFunc(feeds, func(f meta.Feed) bool { return f.ID == old.ID }) {
+			c.retired = append(c.retired, old.ID)
+		}
+	}
+	for _, f := range feeds {
+		if name := shelfName(nil, f.ID); load(tx, name).Deletes() {
+			tx.Change(hidden(name, Shelf{}.append(nil), tx.Basis().Next))
+		}
+	}
+	c.revision, c.feeds = settings.Revision, feeds
+}
+
+// erase deletes some of a retired feed, and reports whether that was the last of it.
+func erase(tx kv.Raw, feed uint64) bool {
+	if all := loadRoster(tx, feed); len(all.groups) > 0 {
+		all.destroy(0)
+		return false
+	}
+	if shelf, _ := shelfIn(tx.Basis().Keys, feed); shelf.First < shelf.Next {
+		(&trim{feed: feed, before: math.MaxUint64, bytes: math.MaxInt64}).Run(tx.Txn)
+		return false
+	}
+	tx.Change(table.Entry{Key: shelfName(nil, feed)})
+	return true
+}

@@ -1,0 +1,90 @@
+package resp
+
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/feed"
+	"github.com/brightgate/tutti/internal/protocol/recorder"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// This file is a node's end of package consumer. streams.go has the commands that a gateway makes of it.
+
+// These are the store's prices for looking at one ensemble or one entry, and for changing a group's position in one ensemble.
+const perFeedLook, perFeedChange = 200 * time.Nanosecond, 2 * time.Microsecond
+
+var errFeedMessage = wire.Errorf(wire.Err, "the message is malformed; the name of a feed, a group or a consumer has at most %d bytes of UTF-8", feed.MaxName)
+
+func (c *conn) feedRights() recorder.Rights {
+	r := recorder.Rights{Writes: c.role >= auth.Write}
+	if !auth.IsBuiltIn(c.identity.user) {
+		r.User = c.identity.user
+	} else if r.Writes {
+		r.User = auth.Write.String() // So the read password, which has no name, does not own this group.
+	}
+	if c.identity.confined() {
+		r.Covers = c.identity.prefixes.Cover
+	}
+	return r
+}
+
+// answerQuestion serves feed.QuestionCommand. Only the first span is waited for, or redirected.
+func (l *local) answerQuestion(args command.Args) *wire.Error {
+	c, message := l.conn, codec.NewReader(args[1])
+	r := &recorder.Reading{Rights: c.feedRights(), Question: feed.ReadQuestion(&message)}
+	if message.Finish() != nil {
+		return errFeedMessage
+	}
+	looks := 0
+	for _, span := range r.Question.Spans {
+		looks += span.Count
+	}
+	if err := c.pay(c.budget.store, perFeedLook*time.Duration(len(r.Question.Spans)+min(looks, feed.MaxCount))); err != nil {
+		return err
+	}
+	r.Span = r.Question.Spans[0]
+	if err := l.surveyOne(uint64(r.Span.Ensemble), r.Run); err != nil {
+		return err
+	}
+	r.Keep(true)
+	l.tx.MayPass = true
+	ensembles := c.server.Backend.Meta().Cluster.Ensembles
+	for _, r.Span = range r.Question.Spans[1:] {
+		first, _ := slot.Range(r.Span.Ensemble, ensembles)
+		r.Keep(r.Span.Ensemble < ensembles && c.server.Backend.Read(first, &l.tx, r))
+	}
+	return c.writeMessage(r.Answer.Append(nil))
+}
+
+// carryOutOrder serves feed.OrderCommand. Every order may be repeated, so it is run as a read is, even if it writes.
+func (l *local) carryOutOrder(args command.Args) *wire.Error {
+	c, message := l.conn, codec.NewReader(args[1])
+	step := &recorder.Step{Rights: c.feedRights(), Order: feed.ReadOrder(&message), Ensembles: c.server.Backend.Meta().Cluster.Ensembles}
+	if message.Finish() != nil {
+		return errFeedMessage
+	}
+	o := &step.Order
+	price := perFeedLook*time.Duration(len(o.Cursors)+len(o.Entries)) + perFeedChange*time.Duration(feed.CountEnsembles(o.Entries))
+	if o.Verb != feed.Look && o.Verb != feed.Deliver && o.Verb != feed.Acknowledge {
+		price += perFeedChange * time.Duration(step.Ensembles)
+	}
+	if err := c.pay(c.budget.store, price); err != nil {
+		return err
+	}
+	if err := l.surveyOne(uint64(slot.Ensemble(feed.Home(o.Feed), step.Ensembles)), step.Run); err != nil {
+		return err
+	}
+	return c.writeMessage(step.Result.Append(nil))
+}
+
+func (c *conn) writeMessage(message []byte) *wire.Error {
+	if !c.budget.cover(&c.replyLoan, len(message)) {
+		return errNoBuffer
+	}
+	c.out.Value(message)
+	return nil
+}

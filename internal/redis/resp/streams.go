@@ -1,0 +1,420 @@
+package resp
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/brightgate/tutti/internal/consumer"
+	"github.com/brightgate/tutti/internal/protocol/feed"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
+)
+
+// This file gives a gateway's callers feeds in the form of Redis's streams with consumer groups. Package consumer
+// does the work. Like CAS.WAIT, each command holds up the later ones of its own connection.
+
+var (
+	errNotFeed     = wire.Errorf(wire.Err, "the only streams are %sNAME, which `tutti feed add NAME` makes", feed.KeyPrefix)
+	errFeedName    = wire.Errorf(wire.Err, "the name of a group or a consumer has from 1 to %d bytes of UTF-8", feed.MaxName)
+	errStreamID    = wire.Errorf(wire.Err, "Invalid stream ID specified as stream command argument")
+	errStreamStart = wire.Errorf(wire.Err, "a group starts at 0, which is the oldest entries that are kept, or at $, which is after the newest")
+	errOneStream   = wire.Errorf(wire.Err, "XREADGROUP takes one stream and one id after STREAMS; one feed may have several prefixes")
+	errHasPending  = wire.Errorf(wire.Err, "the consumer has pending entries, which would be lost; give them to another with XAUTOCLAIM first")
+)
+
+// withGroup runs a command on the group that a stream's key and a name stand for. Use may wait, and so must write no reply.
+func (g *forwarder) withGroup(key, name []byte, use func(context.Context, *consumer.Group) error) *wire.Error {
+	c := g.conn
+	feedName, isFeed := bytes.CutPrefix(key, []byte(feed.KeyPrefix))
+	switch {
+	case !isFeed || !feed.IsName(string(feedName)):
+		return errNotFeed
+	case !isGroupName(name):
+		return errFeedName
+	}
+	c.settle()
+	ctx, stop := whileConnected(c.server.life, &c.budget, &c.sender)
+	defer stop()
+	c.budget.member.Stop()
+	err := g.upstream.UseGroup(ctx, string(feedName), string(name), use)
+	c.budget.member.Start()
+	c.breakBatch()
+	c.replyFirst = true
+	if err != nil && err.Code != wire.Timeout && ctx.Err() != nil {
+		return errWaitEnded
+	}
+	return err
+}
+
+func isGroupName(name []byte) bool {
+	return len(name) > 0 && len(name) <= feed.MaxName && utf8.Valid(name)
+}
+
+// xgroup serves XGROUP CREATE, SETID, DESTROY, CREATECONSUMER and DELCONSUMER.
+func (g *forwarder) xgroup(args command.Args) *wire.Error {
+	var word wire.Word
+	switch sub := string(word.Lower(args[1])); {
+	case (sub == "create" || sub == "setid") && len(args) >= 5:
+		return g.placeGroup(args, sub == "create")
+	case sub == "destroy" && len(args) == 4:
+		existed := true
+		err := g.withGroup(args[2], args[3], func(ctx context.Context, group *consumer.Group) error {
+			if err := group.Destroy(ctx); err != feed.NoGroup {
+				return err
+			}
+			existed = false
+			return nil
+		})
+		if err == nil {
+			g.conn.out.Flag(existed)
+		}
+		return err
+	case (sub == "createconsumer" || sub == "delconsumer") && len(args) == 5:
+		// A consumer is only a name on its pending entries.
+		var pending []feed.Pending
+		err := g.withGroup(args[2], args[3], func(ctx context.Context, group *consumer.Group) (err error) {
+			pending, _, err = group.Pending(ctx, feed.Selection{To: feed.LastID, Count: 1, Holder: string(args[4])})
+			return err
+		})
+		if err == nil && sub == "delconsumer" && len(pending) > 0 {
+			return errHasPending
+		} else if err == nil {
+			g.conn.out.Flag(sub == "createconsumer" && len(pending) == 0)
+		}
+		return err
+	}
+	return errSubcommand(args)
+}
+
+// placeGroup serves XGROUP CREATE key group id [MKSTREAM] and XGROUP SETID key group id. MKSTREAM makes no feed.
+func (g *forwarder) placeGroup(args command.Args, creates bool) *wire.Error {
+	if len(args) > 6 || len(args) == 6 && (!creates || !wire.Is(args[5], "mkstream")) {
+		return command.ErrSyntax
+	}
+	id, fromOldest := feed.ParseID(string(args[4]), 0)
+	if id != (feed.ID{}) || !fromOldest && string(args[4]) != "$" {
+		return errStreamStart
+	}
+	err := g.withGroup(args[2], args[3], func(ctx context.Context, group *consumer.Group) error {
+		if creates {
+			return group.Create(ctx, fromOldest)
+		}
+		return group.Move(ctx, fromOldest)
+	})
+	return confirm(g.conn.out, err)
+}
+
+// groupRead is the arguments of XREADGROUP.
+type groupRead struct {
+	consumer.Request
+	group, key, id []byte
+	noAck          bool
+}
+
+func parseGroupRead(args command.Args) (r groupRead, err *wire.Error) {
+	r.Count = feed.MaxCount
+	for args = args[1:]; err == nil && len(args) > 0 && !wire.Is(args[0], "streams"); args = args[1:] {
+		switch {
+		case wire.Is(args[0], "noack"):
+			r.noAck = true
+		case wire.Is(args[0], "group") && len(args) > 2:
+			r.group, r.Consumer, args = args[1], string(args[2]), args[2:]
+		case wire.Is(args[0], "count") && len(args) > 1:
+			if r.Count, err = parseCount(args[1]); r.Count == 0 {
+				r.Count = feed.MaxCount
+			}
+			args = args[1:]
+		case wire.Is(args[0], "block") && len(args) > 1:
+			if r.Block, err = parseMilliseconds(args[1]); r.Block == 0 {
+				r.Block = longestWait
+			}
+			args = args[1:]
+		default:
+			err = command.ErrSyntax
+		}
+	}
+	switch {
+	case err != nil:
+		return r, err
+	case len(args) != 3:
+		return r, errOneStream
+	case !isGroupName([]byte(r.Consumer)):
+		return r, errFeedName
+	}
+	r.key, r.id = args[1], args[2]
+	return r, nil
+}
+
+// xreadgroup serves XREADGROUP GROUP group consumer [COUNT n] [BLOCK ms] [NOACK] STREAMS key id.
+func (g *forwarder) xreadgroup(args command.Args) *wire.Error {
+	c := g.conn
+	r, err := parseGroupRead(args)
+	if err != nil {
+		return err
+	}
+	r.Wanted = func() bool { return !c.sender.HungUp() }
+	own, wantsNew := feed.Selection{To: feed.LastID, Count: r.Count, Holder: r.Consumer}, string(r.id) == ">"
+	if !wantsNew {
+		if own.From, err = parseBound(append([]byte("("), r.id...), +1); err != nil {
+			return err
+		}
+	}
+	var entries []feed.Entry
+	err = g.withGroup(r.key, r.group, func(ctx context.Context, group *consumer.Group) (err error) {
+		if !wantsNew {
+			entries, _, err = group.Claim(ctx, r.Consumer, own)
+		} else if entries, err = group.Read(ctx, r.Request); err == nil && r.noAck {
+			_, err = group.Acknowledge(ctx, consumer.IDs(entries))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if wantsNew && len(entries) == 0 {
+		c.out.NullArray()
+		return nil
+	}
+	return c.writeDelivered(func(out *wire.Output) {
+		if c.resp3 {
+			out.Map(1)
+		} else {
+			out.Array(1)
+			out.Array(2)
+		}
+		out.Bulk(r.key)
+		writeFeedEntries(out, entries)
+	})
+}
+
+// xack serves XACK key group id [id ...].
+func (g *forwarder) xack(args command.Args) *wire.Error {
+	ids := make([]feed.ID, len(args)-3)
+	for i, arg := range args[3:] {
+		var ok bool
+		if ids[i], ok = feed.ParseID(string(arg), 0); !ok {
+			return errStreamID
+		}
+	}
+	count := 0
+	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
+		count, err = group.Acknowledge(ctx, ids)
+		return err
+	})
+	if err == nil {
+		g.conn.out.Int(int64(count))
+	}
+	return err
+}
+
+// xpending serves XPENDING key group [[IDLE ms] start end count [consumer]].
+func (g *forwarder) xpending(args command.Args) *wire.Error {
+	if len(args) == 3 {
+		return g.sumPending(args)
+	}
+	var s feed.Selection
+	var errs [4]*wire.Error
+	rest := args[3:]
+	if len(rest) > 2 && wire.Is(rest[0], "idle") {
+		s.MinIdle, errs[0] = parseMilliseconds(rest[1])
+		rest = rest[2:]
+	}
+	if len(rest) != 3 && len(rest) != 4 {
+		return command.ErrSyntax
+	}
+	s.From, errs[1] = parseBound(rest[0], +1)
+	s.To, errs[2] = parseBound(rest[1], -1)
+	s.Count, errs[3] = parseCount(rest[2])
+	s.Holder = string(bytes.Join(rest[3:], nil))
+	if err := cmp.Or(errs[:]...); err != nil {
+		return err
+	}
+	var pending []feed.Pending
+	var now int64
+	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
+		pending, now, err = group.Pending(ctx, s)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return g.conn.writeCovered(func(out *wire.Output) {
+		out.Array(len(pending))
+		for _, p := range pending {
+			writeArray(out, p.ID.String(), p.Consumer, int(max(now-p.At, 0)/1000), int(p.Times))
+		}
+	})
+}
+
+func (g *forwarder) sumPending(args command.Args) *wire.Error {
+	var holders []feed.Holder
+	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
+		holders, err = group.Holders(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var all feed.Holder
+	for _, h := range holders {
+		all.Add(h.Count, h.First, h.Last)
+	}
+	return g.conn.writeCovered(func(out *wire.Output) {
+		out.Array(4)
+		if out.Int(int64(all.Count)); all.Count == 0 {
+			out.Null()
+			out.Null()
+			out.NullArray()
+			return
+		}
+		out.Text(all.First.String())
+		out.Text(all.Last.String())
+		out.Array(len(holders))
+		for _, h := range holders {
+			writeArray(out, h.Consumer, strconv.Itoa(h.Count))
+		}
+	})
+}
+
+// xautoclaim serves XAUTOCLAIM key group consumer min-idle start [COUNT n] [JUSTID].
+func (g *forwarder) xautoclaim(args command.Args) *wire.Error {
+	const usualCount = 100
+	s, justIDs := feed.Selection{To: feed.LastID, Count: usualCount}, false
+	var errs [3]*wire.Error
+	s.MinIdle, errs[0] = parseMilliseconds(args[4])
+	s.From, errs[1] = parseBound(args[5], +1)
+	for rest := args[6:]; len(rest) > 0; rest = rest[1:] {
+		switch {
+		case wire.Is(rest[0], "justid"):
+			justIDs = true
+		case wire.Is(rest[0], "count") && len(rest) > 1:
+			s.Count, errs[2] = parseCount(rest[1])
+			rest = rest[1:]
+		default:
+			return command.ErrSyntax
+		}
+	}
+	switch err := cmp.Or(errs[:]...); {
+	case err != nil:
+		return err
+	case s.Count == 0:
+		return wire.Errorf(wire.Err, "COUNT must be > 0")
+	case !isGroupName(args[3]):
+		return errFeedName
+	}
+	var entries []feed.Entry
+	var rest feed.ID
+	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
+		entries, rest, err = group.Claim(ctx, string(args[3]), s)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return g.conn.writeDelivered(func(out *wire.Output) {
+		out.Array(3)
+		if out.Text(rest.String()); justIDs {
+			out.Array(len(entries))
+			for i := range entries {
+				out.Text(entries[i].ID.String())
+			}
+		} else {
+			writeFeedEntries(out, entries)
+		}
+		out.Array(0) // An entry that has been trimmed is an error, and never dropped.
+	})
+}
+
+func parseCount(arg []byte) (int, *wire.Error) {
+	n, ok := wire.ParseInt(arg)
+	if !ok {
+		return 0, command.ErrInteger
+	}
+	return int(min(max(n, 0), feed.MaxCount)), nil
+}
+
+func parseMilliseconds(arg []byte) (time.Duration, *wire.Error) {
+	ms, ok := wire.ParseInt(arg)
+	if !ok || ms < 0 || ms > longestWait.Milliseconds() {
+		return 0, errWaitTime
+	}
+	return time.Duration(ms) * time.Millisecond, nil
+}
+
+// parseBound reads the start of a range of ids if inwards is +1, and its end if that is -1.
+func parseBound(arg []byte, inwards int) (feed.ID, *wire.Error) {
+	switch string(arg) {
+	case "-":
+		return feed.ID{}, nil
+	case "+":
+		return feed.LastID, nil
+	}
+	var outermost uint64
+	if inwards < 0 {
+		outermost = math.MaxUint64
+	}
+	text, exclusive := bytes.CutPrefix(arg, []byte("("))
+	id, ok := feed.ParseID(string(text), outermost)
+	if exclusive {
+		if id.Place += uint64(inwards); id.Place == outermost {
+			id.Time += uint64(inwards)
+			ok = ok && id.Time != outermost
+		}
+	}
+	if !ok {
+		return id, errStreamID
+	}
+	return id, nil
+}
+
+func writeFeedEntries(out *wire.Output, entries []feed.Entry) {
+	var room [48]byte
+	number := func(name string, n uint64) {
+		out.Text(name)
+		out.Bulk(strconv.AppendUint(room[:0], n, 10))
+	}
+	out.Array(len(entries))
+	for i := range entries {
+		e := &entries[i]
+		out.Array(2)
+		out.Bulk(e.ID.AppendText(room[:0]))
+		out.Array(14)
+		out.Text("key")
+		out.Bulk(e.Key)
+		out.Text("value")
+		out.Value(e.Value)
+		number("version", e.Version)
+		number("time", e.ID.Time)
+		number("expires", e.Expires)
+		out.Text("request")
+		out.Bulk(e.Request)
+		out.Text("cause")
+		out.Text(e.Cause.String())
+	}
+}
+
+var errUndelivered = wire.Errorf(wire.Timeout, "memory is short, so the entries are pending and have not been sent; read them with the id 0, and a smaller COUNT")
+
+// writeDelivered is writeCovered for entries that have been made pending.
+func (c *conn) writeDelivered(write func(*wire.Output)) *wire.Error {
+	if c.writeCovered(write) != nil {
+		return errUndelivered
+	}
+	return nil
+}
+
+// writeCovered writes a reply, if there is memory for it.
+func (c *conn) writeCovered(write func(*wire.Output)) *wire.Error {
+	start := c.out.Mark()
+	write(c.out)
+	if copied, shared := c.out.Since(start); !c.budget.cover(&c.replyLoan, copied+shared) {
+		c.out.Rewind(start)
+		return errNoBuffer
+	}
+	return nil
+}

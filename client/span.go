@@ -61,7 +61,8 @@ type conductor struct {
 	// pass belongs to the spanQueue.
 	pass pass
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	// machine is nil once the last step has ended.
 	machine *basket.Coordinator
 	// call is nil once it is done, which may be before the last step.
 	call *Call
@@ -93,7 +94,11 @@ type stepCall struct {
 	startedAt instant
 }
 
-var spareSteps sync.Pool
+var (
+	spareSteps    sync.Pool
+	spareMachines = sync.Pool{New: func() any { return new(basket.Coordinator) }}
+	outboxes      = sync.Pool{New: func() any { return new(basket.Outbox) }}
+)
 
 const (
 	// tidyFor is how long a step that only tidies is tried. The cluster then does the same without it.
@@ -131,10 +136,12 @@ func (d *conductor) start(b *batch) {
 	rand.Read(seed[:])
 	r := d.call.named.request
 	r.Plenty, r.Ensembles, r.LastLoss = &b.client.conductors.plenty, len(*b.client.routes.Load()), b.client.home.lastLoss()
-	d.machine = basket.NewCoordinator(r, seed, d.deadline-d.began)
+	d.machine = spareMachines.Get().(*basket.Coordinator)
+	d.machine.Reset(r, seed, d.deadline-d.began)
 	b.client.conductors.add(d)
 	d.mu.Lock()
 	d.renewal = time.AfterFunc(basket.RenewEvery, d.renew)
+	defer outboxes.Put(d.lendOutbox())
 	d.proceed(b, d.machine.Start())
 }
 
@@ -147,10 +154,17 @@ func (d *conductor) renew() {
 	}
 	d.renewal.Reset(basket.RenewEvery)
 	isStuck := d.client.meetsOutage(d.call.named.request, basket.RenewEvery/2)
+	defer outboxes.Put(d.lendOutbox())
 	if d.proceed(&b, d.machine.Renew()); isStuck {
 		d.client.conductors.queue.leave(&b, d, troubled)
 	}
 	b.flush()
+}
+
+func (d *conductor) lendOutbox() *basket.Outbox {
+	o := outboxes.Get().(*basket.Outbox)
+	d.machine.WriteTo(o)
+	return o
 }
 
 // proceed starts some steps, and ends the call if its outcome is known. It unlocks mu.
@@ -183,6 +197,11 @@ func (d *conductor) proceed(b *batch, steps []basket.Step) {
 		if sender, usher = call.relay.Sender, call.named.usher; usher != nil {
 			outlook = d.machine.Outlook()
 		}
+	}
+	if d.underWay == 0 {
+		d.machine.Clear()
+		spareMachines.Put(d.machine)
+		d.machine = nil
 	}
 	d.mu.Unlock()
 
@@ -261,6 +280,7 @@ func (d *conductor) ended(s *stepCall) {
 	if d.call != nil {
 		d.call.named.stages.note(&s.Step, s.startedAt-d.began, b.now-d.began)
 	}
+	defer outboxes.Put(d.lendOutbox())
 	steps := d.machine.Handle(s.Step, reply, b.now-d.began)
 	s.whole = nil
 	if s.Step, s.conductor, s.values, s.relay = (basket.Step{}), nil, nil, (Relay{}); cap(s.request) <= ordinaryBytes {

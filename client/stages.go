@@ -20,9 +20,16 @@ const (
 	deciding
 )
 
-var stageOfStep = map[string]int{
-	basket.OpenCommand: checking, basket.CheckCommand: checking, basket.LookCommand: checking,
-	basket.PrepareCommand: preparing, basket.PositionCommand: positioning, basket.DecideCommand: deciding,
+func stageOf(command string) (stage int, holdsCallUp bool) {
+	switch command {
+	case basket.OpenCommand, basket.CheckCommand, basket.LookCommand:
+		return checking, true
+	case basket.PrepareCommand:
+		return preparing, true
+	case basket.PositionCommand:
+		return positioning, true
+	}
+	return deciding, command == basket.DecideCommand
 }
 
 // Stages adds up where the time of a Span goes, over all its calls. It may be read when none is under way.
@@ -40,7 +47,7 @@ func (s *Stages) note(step *basket.Step, sent, ended time.Duration) {
 	if s == nil {
 		return
 	}
-	stage, holdsCallUp := stageOfStep[string(step.Args[0])]
+	stage, holdsCallUp := stageOf(step.Command)
 	if !holdsCallUp {
 		return
 	}

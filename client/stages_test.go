@@ -10,7 +10,7 @@ import (
 func TestStagesCountEachMomentOnce(t *testing.T) {
 	var s Stages
 	note := func(command string, step basket.Step, sent, ended time.Duration) {
-		step.Args = [][]byte{[]byte(command)}
+		step.Command = command
 		s.note(&step, sent, ended)
 	}
 	note(basket.OpenCommand, basket.Step{Slot: 1}, 1, 2)

@@ -14,9 +14,11 @@ import (
 // A Step is a command that a Coordinator wants sent to the leader of a slot. One that Writes may be sent again only
 // if it is certain not to have applied.
 type Step struct {
-	Slot   int
-	Args   [][]byte
-	Writes bool
+	Slot int
+	// Args begins with the Command.
+	Command string
+	Args    [][]byte
+	Writes  bool
 	// Bytes is about how much it has to write or read.
 	Bytes int
 	// After is how long to wait first.
@@ -28,8 +30,7 @@ type Step struct {
 	// Tidies is set if it only does what the cluster would do later. Such a step may be sent after the timeout.
 	Tidies bool
 
-	command string
-	part    int
+	part int
 	// neighbours counts the parts after that one which an apply is for too.
 	neighbours int
 }
@@ -45,7 +46,7 @@ const (
 	Cramped
 )
 
-// Reply is how a step has ended. Body is the string that it was Answered with, and must not change afterwards.
+// Reply is how a step has ended. Body is the string that it was Answered with.
 type Reply struct {
 	Fate Fate
 	Body []byte
@@ -88,9 +89,19 @@ type Coordinator struct {
 	fate   Fate
 	result Result
 
-	now   time.Duration
-	steps []Step
+	now time.Duration
+	outgoing
+	// usual spares most requests any other memory.
+	usual struct {
+		parts     [usualParts]part
+		order     [usualClauses / 2]int
+		committed [usualParts]CommittedPart
+		versions  [usualClauses / 4]uint64
+		takes     [2]TriedTake
+	}
 }
+
+const usualParts = 6
 
 type part struct {
 	CommittedPart
@@ -112,36 +123,48 @@ type part struct {
 
 // NewCoordinator returns one that gives up after the timeout. The seed must be secret, and random.
 func NewCoordinator(r *Request, seed [16]byte, timeout time.Duration) *Coordinator {
-	c := &Coordinator{request: r, closes: r.Closes(), timeout: timeout, parts: make([]part, 0, min(len(r.Clauses), 4))}
+	c := new(Coordinator)
+	c.Reset(r, seed, timeout)
+	return c
+}
+
+// Reset is NewCoordinator for one that is zero, or has been cleared. It must not be copied afterwards.
+func (c *Coordinator) Reset(r *Request, seed [16]byte, timeout time.Duration) {
+	c.request, c.closes, c.timeout = r, r.Closes(), timeout
 	c.decision.ID, c.decision.Home = seed, slot.Of(r.Key)
 	if r.Keep > 0 {
 		c.decision.Saving, c.decision.Caller = Saving{r.Fingerprint(), r.Keep, r.LastLoss}, r.Caller
 	}
-	var p *part
-	var tagged []byte
-	for i := 0; i < len(r.Clauses) && len(c.parts) <= MaxSlots; i++ {
-		if key := r.Clauses[i].Key; len(tagged) == 0 || !bytes.HasPrefix(key, tagged) {
-			var s int
-			s, tagged = slot.OfTagged(key)
-			p = c.partIn(s)
-		}
-		const perClause = 64
-		p.verbs |= 1 << r.Clauses[i].Verb
-		p.clauses, p.bytes = append(p.clauses, i), p.bytes+perClause+len(r.Clauses[i].Key)+len(r.Clauses[i].Value)
-	}
-	return c
+	c.divide()
 }
 
-// partIn adds one if the slot has none.
-func (c *Coordinator) partIn(s int) *part {
-	at := 0
-	for at < len(c.parts) && c.parts[at].Slot < s {
-		at++
+// Clear lets go of all that it refers to. Its Outcome must no longer be used.
+func (c *Coordinator) Clear() { *c = Coordinator{} }
+
+// divide makes the parts.
+func (c *Coordinator) divide() {
+	clauses := c.request.Clauses
+	slots := make([]int, 0, usualClauses)
+	order := c.usual.order[:0]
+	for i, s, tagged := 0, 0, []byte(nil); i < len(clauses); i++ {
+		if key := clauses[i].Key; len(tagged) == 0 || !bytes.HasPrefix(key, tagged) {
+			s, tagged = slot.OfTagged(key)
+		}
+		slots, order = append(slots, s), append(order, i)
 	}
-	if at == len(c.parts) || c.parts[at].Slot != s {
-		c.parts = slices.Insert(c.parts, at, part{CommittedPart: CommittedPart{PartID: PartID{Slot: s}}, clauses: make([]int, 0, 8)})
+	slices.SortStableFunc(order, func(a, b int) int { return slots[a] - slots[b] })
+	c.parts = c.usual.parts[:0]
+	for from, to := 0, 0; from < len(order) && len(c.parts) <= MaxSlots; from = to {
+		c.parts = slices.Grow(c.parts, 1)[:len(c.parts)+1]
+		p := &c.parts[len(c.parts)-1]
+		for p.Slot = slots[order[from]]; to < len(order) && slots[order[to]] == p.Slot; to++ {
+			const perClause = 64
+			clause := &clauses[order[to]]
+			p.verbs |= 1 << clause.Verb
+			p.bytes += perClause + len(clause.Key) + len(clause.Value)
+		}
+		p.clauses = order[from:to:to]
 	}
-	return &c.parts[at]
 }
 
 // Outcome returns the request's, once that is known. There may still be steps then.
@@ -170,12 +193,15 @@ func (c *Coordinator) Start() []Step {
 
 // Handle takes in how a step has ended, so long after the start, and returns the steps that follow.
 func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
-	c.now, c.steps = now, nil
+	c.now, c.steps = now, c.steps[len(c.steps):]
+	if s.Command == LookCommand {
+		reply.Body = bytes.Clone(reply.Body) // Its values and stamps are kept.
+	}
 	r := codec.NewReader(reply.Body)
-	if s.command == RenewCommand {
+	if s.Command == RenewCommand {
 		c.renewed(r.Bool())
 	}
-	if s.command == RenewCommand || s.command == KeepCommand {
+	if s.Command == RenewCommand || s.Command == KeepCommand {
 		return nil
 	}
 	if c.moves = reply.Fate == Answered; c.moves {
@@ -187,7 +213,7 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 		}
 		return reply.Fate
 	}
-	switch s.command {
+	switch s.Command {
 	case OpenCommand:
 		ruling, vote := ReadRuling(&r), Vote{}
 		if s.part >= 0 {
@@ -241,41 +267,6 @@ func (c *Coordinator) endsRound(ok bool) bool {
 	return c.awaited == 0
 }
 
-// usualMessage is room for most of those that are no Decision.
-const usualMessage = 64
-
-func (c *Coordinator) sendHome(s Step, message []byte) {
-	s.Slot, s.Args = c.decision.Home, [][]byte{[]byte(s.command), c.request.Key, message}
-	c.steps = append(c.steps, s)
-}
-
-// tellHome sends a step that tidies, and names only the attempt.
-func (c *Coordinator) tellHome(s Step) {
-	s.Tidies = true
-	c.sendHome(s, c.decision.Attempt.Append(make([]byte, 0, usualMessage)))
-}
-
-// sendPart sends a step to the slot of its part, with a message unless that is nil, and some of the request's clauses.
-func (c *Coordinator) sendPart(s Step, message []byte, clauses ...int) {
-	p := &c.parts[s.part]
-	s.Slot, s.Args = p.Slot, append(make([][]byte, 0, 3+usualWords*len(clauses)), []byte(s.command), c.request.Clauses[p.clauses[0]].Key)
-	if message != nil {
-		s.Args = c.appendClauses(append(s.Args, message), clauses)
-	}
-	c.steps = append(slices.Grow(c.steps, len(c.parts)-s.part), s)
-}
-
-// usualWords is about how many a clause has.
-const usualWords = 4
-
-func (c *Coordinator) appendClauses(args [][]byte, clauses []int) [][]byte {
-	args = slices.Grow(args, usualWords*len(clauses))
-	for _, i := range clauses {
-		args = append(args, c.request.Clauses[i].words...)
-	}
-	return args
-}
-
 func (c *Coordinator) nameOf(i int) Part { return Part{c.decision.Attempt, c.parts[i].PartID} }
 
 // poll sends a part's clauses, as one step of the round.
@@ -289,8 +280,8 @@ func (c *Coordinator) poll(s Step) {
 	// A prepare that is never sent leaves its place as it was.
 	p.queued, c.askedAt, s.Bytes = queuing == Stay || p.queued && s.Writes, c.now+s.After, p.bytes
 	b := Ballot{Part: c.nameOf(s.part), Terms: c.request.Terms, Age: c.askedAt, Queuing: queuing, Rank: c.rank}
-	if s.command == PrepareCommand {
-		if b.Slots, b.Credit = make([]uint64, 0, 8), c.credit; c.request.Keep > 0 {
+	if s.Command == PrepareCommand {
+		if b.Slots, b.Credit = make([]uint64, 0, usualParts), c.credit; c.request.Keep > 0 {
 			b.RequestKey = c.request.Key
 		}
 		for i := range c.parts {
@@ -298,10 +289,10 @@ func (c *Coordinator) poll(s Step) {
 		}
 	}
 	b.Room = p.vote.Size + max(c.request.Room-c.Needs(), 0)/len(c.parts)
-	if p.sent = p.clauses; s.command == CheckCommand {
+	if p.sent = p.clauses; s.Command == CheckCommand {
 		p.sent = c.clausesToCheck(p)
 	}
-	c.sendPart(s, b.Append(make([]byte, 0, usualMessage)), p.sent...)
+	c.sendPart(s, b.Append(c.bytes), p.sent...)
 }
 
 // prepare starts a round with those of some parts that have no marks. The attempt must have its ticket.
@@ -315,7 +306,7 @@ func (c *Coordinator) prepare(from, to int, after time.Duration) {
 		if p.tried = from <= i && i < to && !p.marked; p.tried {
 			c.numbered++
 			p.Number, p.preparing = c.numbered, true
-			c.poll(Step{command: PrepareCommand, part: i, Writes: true, After: after})
+			c.poll(Step{Command: PrepareCommand, part: i, Writes: true, After: after})
 		}
 	}
 }
@@ -342,7 +333,7 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 		// The cluster may be full, and this a payment whose hold has reserved room for it in another slot.
 		c.stopped, c.credit = false, spare
 		c.prepare(0, len(c.parts), 0)
-	case c.stopped && credit == 0 && c.request.Conditional && slices.ContainsFunc(c.parts, func(p part) bool { return p.isHeldUp() && !p.unanswered }):
+	case c.stopped && credit == 0 && c.request.Conditional && c.anyPart(func(p *part) bool { return p.isHeldUp() && !p.unanswered }):
 		// The part that is held up may be the one with that room.
 		c.stopped = false
 		c.spoiled++
@@ -352,7 +343,7 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 	case c.isHeldUp():
 		c.spoiled++
 		c.waitToPrepare()
-	case slices.ContainsFunc(c.parts, func(p part) bool { return !p.marked }):
+	case c.anyPart(func(p *part) bool { return !p.marked }):
 		c.prepare(0, len(c.parts), 0)
 	default:
 		c.readPositions()
@@ -371,7 +362,7 @@ func (c *Coordinator) spare() (bytes int) {
 
 // refusal returns that of the first clause that is known to fail. Only once every part has its marks is it known whether the request is conditional.
 func (c *Coordinator) refusal() (first Result) {
-	blind := !slices.ContainsFunc(c.parts, func(p part) bool { return !p.marked || p.vote.Conditional })
+	blind := !c.anyPart(func(p *part) bool { return !p.marked || p.vote.Conditional })
 	for i := range c.parts {
 		p := &c.parts[i]
 		result := &p.vote.Result
@@ -390,12 +381,13 @@ func (c *Coordinator) refusal() (first Result) {
 
 // gather puts the votes together in the order of the clauses.
 func (c *Coordinator) gather() (all Result) {
-	owners := make([]*part, len(c.request.Clauses))
+	owners := slices.Grow(make([]*part, 0, usualClauses), len(c.request.Clauses))[:len(c.request.Clauses)]
 	for i := range c.parts {
 		for _, clause := range c.parts[i].clauses {
 			owners[clause] = &c.parts[i]
 		}
 	}
+	all.Versions = c.usual.versions[:0]
 	for i, p := range owners {
 		verb, vote := c.request.Clauses[i].Verb, &p.vote
 		if verb.Writes() && len(vote.Versions) > 0 {
@@ -418,7 +410,7 @@ func (c *Coordinator) gather() (all Result) {
 // release may be called only for a part that no commit lists, or ever will.
 func (c *Coordinator) release(i int) {
 	c.parts[i].marked = false
-	c.tellPart(Step{command: ReleaseCommand, part: i, Writes: true, Bytes: c.parts[i].bytes})
+	c.tellPart(Step{Command: ReleaseCommand, part: i, Writes: true, Bytes: c.parts[i].bytes})
 }
 
 func (c *Coordinator) releaseMarks() {

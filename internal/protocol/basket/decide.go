@@ -20,15 +20,19 @@ func (c *Coordinator) ensembleOf(s int) int {
 // will do as the one at which the request happens, so each ensemble with a watched part is asked which write it has reached.
 func (c *Coordinator) readPositions() {
 	for from, to := range c.byEnsemble {
+		watched := false
+		for i := from; i < to; i++ {
+			watched = watched || c.parts[i].vote.Watched
+		}
 		switch ensemble := c.ensembleOf(c.parts[from].Slot); {
-		case !slices.ContainsFunc(c.parts[from:to], func(p part) bool { return p.vote.Watched }):
+		case !watched:
 			c.setPosition(ensemble, 0)
 		case ensemble == c.ensembleOf(c.decision.Home):
 			// The request and its saved reply are then one write.
 			c.setPosition(ensemble, DecidingWrite)
 		default:
 			c.awaited++
-			c.sendPart(Step{command: PositionCommand, part: from}, nil)
+			c.sendPart(Step{Command: PositionCommand, part: from}, nil)
 		}
 	}
 	if c.awaited == 0 {
@@ -62,7 +66,7 @@ func (c *Coordinator) decide(result Result) {
 		c.request.Plenty.noteOutcome(result.Applied())
 	}
 	d := &c.decision
-	c.result, d.Result, d.Parts, d.Locked = result, result, nil, nil
+	c.result, d.Result, d.Parts, d.Locked = result, result, c.usual.committed[:0], nil
 	d.Result.Found, d.Closes, d.Within = nil, false, 0
 	for i := 0; i < len(c.parts) && result.Applied(); i++ {
 		if d.Closes = d.Closes || c.parts[i].vote.Closes; c.parts[i].vote.Locked {
@@ -89,8 +93,8 @@ func (c *Coordinator) decide(result Result) {
 }
 
 func (c *Coordinator) sendDecision(s Step) {
-	s.command, s.Writes, s.Decides = DecideCommand, true, true
-	c.sendHome(s, c.decision.Append(make([]byte, 0, 2*usualMessage)))
+	s.Command, s.Writes, s.Decides = DecideCommand, true, true
+	c.sendHome(s, c.decision.Append(c.bytes))
 }
 
 func (c *Coordinator) decided(fate Fate, ruling Ruling) {
@@ -108,7 +112,9 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 		c.decision.Resolve(ruling.DecidedAt)
 		c.result.Versions = c.decision.Result.Versions
 		c.end(Answered, c.result)
-		c.parts = slices.DeleteFunc(c.parts, func(p part) bool { return p.vote.Locked })
+		if len(c.decision.Locked) > 0 {
+			c.parts = slices.DeleteFunc(c.parts, func(p part) bool { return p.vote.Locked })
+		}
 		for from, to := range c.byEnsemble {
 			if len(c.decision.Parts) > 0 {
 				c.apply(from, to)
@@ -145,13 +151,13 @@ func (c *Coordinator) byEnsemble(yield func(from, to int) bool) {
 
 // apply is for some parts in one ensemble.
 func (c *Coordinator) apply(from, to int) {
-	step := Step{command: ApplyCommand, part: from, neighbours: to - from - 1, Writes: true, Tidies: true, Bytes: c.parts[from].bytes}
+	step := Step{Command: ApplyCommand, part: from, neighbours: to - from - 1, Writes: true, Tidies: true, Bytes: c.parts[from].bytes}
 	s := Settlement{Part: c.nameOf(from), Position: c.decision.Parts[from].Position}
 	for _, p := range c.parts[from+1 : to] {
 		s.With, step.Bytes = append(s.With, p.Number), step.Bytes+p.bytes
 	}
 	c.awaited++
-	c.sendPart(step, s.Append(make([]byte, 0, usualMessage)))
+	c.sendPart(step, s.Append(c.bytes))
 }
 
 func (c *Coordinator) applied(s Step, done bool, left int) {
@@ -161,10 +167,10 @@ func (c *Coordinator) applied(s Step, done bool, left int) {
 	if !c.endsRound(done) || c.stopped {
 		return
 	}
-	c.tellHome(Step{command: ForgetCommand})
+	c.tellHome(Step{Command: ForgetCommand})
 	for from, to := range c.byEnsemble {
 		if to-from < len(c.parts)+len(c.decision.Locked) {
-			c.tellPart(Step{command: DischargeCommand, part: from})
+			c.tellPart(Step{Command: DischargeCommand, part: from})
 		}
 	}
 }

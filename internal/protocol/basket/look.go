@@ -21,7 +21,7 @@ func (c *Coordinator) look(after time.Duration) {
 	for i := range c.parts {
 		p := &c.parts[i]
 		if p.tried = !partial || c.mustAsk(p); p.tried {
-			c.poll(Step{command: LookCommand, part: i, After: after, Waits: c.hasWaited})
+			c.poll(Step{Command: LookCommand, part: i, After: after, Waits: c.hasWaited})
 		}
 	}
 }

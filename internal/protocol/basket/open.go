@@ -48,7 +48,7 @@ func (c *Coordinator) newAttempt(after time.Duration, checks func(*part) bool) {
 	c.mayHaveTicket, c.hasWaited, c.awaited, c.unkept = true, false, 1, 0
 	c.openedAt = c.now + after
 	o := Opening{c.decision.Attempt, c.decision.Saving, c.request.Terms}
-	c.sendHome(Step{command: OpenCommand, After: after, part: -1}, o.Append(make([]byte, 0, usualMessage)))
+	c.sendHome(Step{Command: OpenCommand, After: after, part: -1}, o.Append(c.bytes))
 	open := len(c.steps) - 1
 	for i := range c.parts {
 		p := &c.parts[i]
@@ -58,7 +58,7 @@ func (c *Coordinator) newAttempt(after time.Duration, checks func(*part) bool) {
 			p.sent = c.clausesToCheck(p)
 			c.steps[open].part, c.steps[open].Args = i, c.appendClauses(c.steps[open].Args, p.sent)
 		default:
-			c.poll(Step{command: CheckCommand, part: i, After: after})
+			c.poll(Step{Command: CheckCommand, part: i, After: after})
 		}
 	}
 }
@@ -68,7 +68,7 @@ func (c *Coordinator) check(waits bool, checks func(*part) bool) {
 	for i := range c.parts {
 		p := &c.parts[i]
 		if p.tried, p.ready, p.underTicket = checks(p), true, true; p.tried {
-			c.poll(Step{command: CheckCommand, part: i, Waits: waits})
+			c.poll(Step{Command: CheckCommand, part: i, Waits: waits})
 		}
 	}
 }
@@ -78,7 +78,11 @@ func (c *Coordinator) clausesToCheck(p *part) []int {
 	if c.queuing != Unhindered || c.refusing || p.verbs != 1<<IfVersion|1<<Set {
 		return p.clauses
 	}
-	return slices.DeleteFunc(slices.Clone(p.clauses), func(i int) bool { return c.request.Clauses[i].Verb == Set })
+	isSet := func(i int) bool { return c.request.Clauses[i].Verb == Set }
+	if len(p.clauses) == 2 && isSet(p.clauses[1]) {
+		return p.clauses[:1]
+	}
+	return slices.DeleteFunc(slices.Clone(p.clauses), isSet)
 }
 
 // opened is given the vote of the part that went with the open, if that is not negative.
@@ -164,7 +168,7 @@ func (c *Coordinator) checkAgain(checks func(*part) bool) {
 // closeTicket frees the request's key at once. A ticket that locks none is left to lapse.
 func (c *Coordinator) closeTicket() {
 	if c.mayHaveTicket && c.request.Keep > 0 {
-		c.tellHome(Step{command: CloseCommand})
+		c.tellHome(Step{Command: CloseCommand})
 	}
 	c.mayHaveTicket = false
 }

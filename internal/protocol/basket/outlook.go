@@ -1,7 +1,5 @@
 package basket
 
-import "slices"
-
 // Intent is what a round of steps that write is for.
 type Intent uint8
 
@@ -42,20 +40,27 @@ const TooFew = -1
 // Holds reports whether a step is one of those that the Outlook is of.
 func (o *Outlook) Holds(s *Step) bool { return o.Intent != 0 && s.Writes && !s.Tidies }
 
-// Outlook is for the steps that the Coordinator has just returned.
+// Outlook is for the steps that the Coordinator has just returned. It lasts until those have ended.
 func (c *Coordinator) Outlook() (o Outlook) {
 	o.HeldUp = c.setbacks > 0
-	o.Opens = slices.ContainsFunc(c.steps, func(s Step) bool { return s.command == OpenCommand })
-	switch at := slices.IndexFunc(c.steps, func(s Step) bool { return s.Writes && !s.Tidies }); {
-	case at < 0 || c.doubted:
+	var write *Step
+	for i := range c.steps {
+		s := &c.steps[i]
+		if o.Opens = o.Opens || s.Command == OpenCommand; s.Writes && !s.Tidies {
+			write = s
+		}
+	}
+	switch {
+	case write == nil || c.doubted:
 		return o // A decision that may have applied must be sent again.
-	case !c.steps[at].Decides:
+	case !write.Decides:
 		o.Intent = Marking
 	case c.result.Applied():
 		o.Intent = Committing
 	default:
 		o.Intent, o.Failed = Refusing, c.result.Failed
 	}
+	o.Takes = c.usual.takes[:0]
 	for i := range c.parts {
 		left := c.parts[i].vote.Left
 		o.NeedsClaims = o.NeedsClaims || c.parts[i].vote.NeedsClaims

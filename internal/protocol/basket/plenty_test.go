@@ -30,7 +30,7 @@ func TestOnlyATakeFromAPoolThatHasJustHadPlentyGoesUnchecked(t *testing.T) {
 		c, checked := NewCoordinator(r, [16]byte{}, time.Second), false
 		for steps := c.Start(); len(steps) > 0; {
 			s, reply := steps[0], Reply{}
-			switch s.command {
+			switch s.Command {
 			case CheckCommand, PrepareCommand:
 				var vote Vote
 				atPool := bytes.HasPrefix(s.Args[1], []byte("{p}"))
@@ -40,7 +40,7 @@ func TestOnlyATakeFromAPoolThatHasJustHadPlentyGoesUnchecked(t *testing.T) {
 				if atPool && story.left == TooFew {
 					vote.Failed = 1
 				}
-				reply.Body, checked = vote.Append(nil), checked || atPool && s.command == CheckCommand
+				reply.Body, checked = vote.Append(nil), checked || atPool && s.Command == CheckCommand
 			case OpenCommand:
 				reply.Body = (&Ruling{Standing: Begun}).Append(nil)
 			case DecideCommand:

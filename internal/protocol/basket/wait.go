@@ -89,7 +89,7 @@ func (c *Coordinator) hear(p *part, fate Fate, vote Vote) {
 
 // isStalled reports whether the request must have no places for now. Whoever has its key may be behind it in one of the queues.
 func (c *Coordinator) isStalled() bool {
-	return c.deferred || slices.ContainsFunc(c.parts, func(p part) bool { return p.tried && p.vote.Turn.Stalled })
+	return c.deferred || c.anyPart(func(p *part) bool { return p.tried && p.vote.Turn.Stalled })
 }
 
 // setBack follows a round that others have held up, and says what the next does about places. At first the request has one only
@@ -115,7 +115,7 @@ func (c *Coordinator) waitToPrepare() {
 	c.setBack()
 	c.releaseMarks()
 	switch {
-	case !c.deferred && !slices.ContainsFunc(c.parts, func(p part) bool { return p.isHeldUp() && !p.unanswered }):
+	case !c.deferred && !c.anyPart(func(p *part) bool { return p.isHeldUp() && !p.unanswered }):
 		// The slot may be unable to commit. Only a prepare can tell when it is ready, and the others must stay free meanwhile.
 		i := slices.IndexFunc(c.parts, func(p part) bool { return p.isHeldUp() })
 		c.leavePlaces()
@@ -136,14 +136,14 @@ func (c *Coordinator) waitToPrepare() {
 // tellPart sends a step that tidies, and names only its part.
 func (c *Coordinator) tellPart(s Step) {
 	s.Tidies = true
-	c.sendPart(s, c.nameOf(s.part).Append(make([]byte, 0, usualMessage)))
+	c.sendPart(s, c.nameOf(s.part).Append(c.bytes))
 }
 
 func (c *Coordinator) leavePlaces() {
 	for i := range c.parts {
 		if p := &c.parts[i]; p.queued {
 			p.queued = false
-			c.tellPart(Step{command: LeaveCommand, part: i})
+			c.tellPart(Step{Command: LeaveCommand, part: i})
 		}
 	}
 	if c.setbacks > 0 {
@@ -168,11 +168,11 @@ func (c *Coordinator) Renew() []Step {
 	all := c.renewals == 0 && c.moves && slices.ContainsFunc(c.parts, holds)
 	if !c.OnlyReads() && c.unkept > 1 && c.idle <= longestIdle {
 		c.unkept = 0
-		c.tellHome(Step{command: KeepCommand})
+		c.tellHome(Step{Command: KeepCommand})
 	}
 	if all {
 		for i := range c.parts {
-			c.tellPart(Step{command: RenewCommand, part: i})
+			c.tellPart(Step{Command: RenewCommand, part: i})
 		}
 		c.renewals, c.moves = len(c.parts), false
 	}

@@ -59,10 +59,10 @@ type Call struct {
 
 	slot    int
 	invalid error
-	pinned  *node  // the only node that may be asked, if any
-	relay   Relay  // only a few of its fields are set for other kinds
-	named   *named // or nil
-	whole   *Call  // of a step that ends if that call is cancelled; otherwise nil
+	pinned  *node     // the only node that may be asked, if any
+	relay   Relay     // only a few of its fields are set for other kinds
+	named   *named    // or nil
+	step    *stepCall // which contains it, if it is of kindStep
 }
 
 // attempt is how far a call has got. At any moment a call is in one queue, or in the hands of
@@ -252,7 +252,7 @@ func (c *Call) begin(deadline instant) {
 }
 
 func (c *Call) isCancelled() bool {
-	return c.cancelled.Load() || c.kind == kindStep && c.whole != nil && c.whole.cancelled.Load()
+	return c.cancelled.Load() || c.step != nil && c.step.whole != nil && c.step.whole.cancelled.Load()
 }
 
 func (c *Call) finish(err error) {
@@ -279,20 +279,24 @@ func (c *Call) decode(reply []byte) error {
 		}
 	case kindDelete:
 		refused = r.number(':') == 0
-	case kindStep:
-		c.values = slices.Clone(r.bulk())
 	default:
 		c.Reply = r.checkedValue()
 	}
 	switch {
-	case r.bad && c.write:
-		return failure(ErrUnknown, errMalformed)
 	case r.bad:
-		return failure(ErrNotApplied, errMalformed)
+		return c.malformed()
 	case refused:
 		return ErrRefused
 	}
 	return nil
+}
+
+// malformed returns the result of a call whose reply is.
+func (c *Call) malformed() error {
+	if c.write {
+		return failure(ErrUnknown, errMalformed)
+	}
+	return failure(ErrNotApplied, errMalformed)
 }
 
 func (c *Call) decodeItems(r *parser) {

@@ -1,6 +1,10 @@
 package client
 
-import "github.com/brightgate/tutti/internal/protocol/basket"
+import (
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/basket"
+)
 
 // Usher keeps a Span in order with the others of its caller.
 type Usher interface {
@@ -9,27 +13,38 @@ type Usher interface {
 	Admit(o basket.Outlook, answer func(yes bool)) (parks bool)
 	// HeldUp is told that the request has had to wait for another.
 	HeldUp()
-	// Opens is told that an attempt begins.
+	// Opens is told that another attempt begins.
 	Opens()
+	// Review is told from time to time that the request is slow. If it says so, the call ends as soon as its outcome is final,
+	// and must not be used for another.
+	Review() (callsOff bool)
 }
 
-// usher sends the steps that an Outlook holds, if and when they are admitted.
-func (d *conductor) usher(u Usher, o basket.Outlook, held []*stepCall) (parks bool) {
+// reviewSpansEvery is how often an Usher is asked that.
+const reviewSpansEvery = 20 * time.Millisecond
+
+// usher sends the steps that an Outlook holds, if and when they are admitted. Held is the first of those, or nil.
+func usher(u Usher, o *basket.Outlook, held *stepCall) (parks bool) {
 	if o.HeldUp {
 		u.HeldUp()
 	}
 	if o.Opens {
 		u.Opens()
 	}
-	return len(held) > 0 && u.Admit(o, func(yes bool) {
-		b := batch{client: d.client, now: d.client.now()}
-		for _, s := range held {
-			if yes {
-				s.start(&b)
-			} else {
-				s.finish(timeout(ErrNotApplied, nil))
-			}
+	return held != nil && u.Admit(*o, held.admit)
+}
+
+// admitted starts or ends a step that was held, and those behind it.
+func (s *stepCall) admitted(yes bool) {
+	b := batch{client: s.conductor.client, now: s.conductor.client.now()}
+	for s != nil {
+		next := s.nextHeld
+		if s.nextHeld = nil; yes {
+			s.start(&b)
+		} else {
+			s.finish(timeout(ErrNotApplied, nil))
 		}
-		b.flush()
-	})
+		s = next
+	}
+	b.flush()
 }

@@ -201,7 +201,14 @@ type coordination struct {
 	// hampered is set once a step has met a faulty link.
 	hampered bool
 	// usher, unless nil, is as in the Go client.
-	usher client.Usher
+	usher usher
+}
+
+// usher is a client.Usher that calls nothing off.
+type usher interface {
+	Admit(o basket.Outlook, answer func(yes bool)) (parks bool)
+	HeldUp()
+	Opens()
 }
 
 // excusedUntil returns when the time for freeing its keys begins, at the earliest, if a renewal arrives now.
@@ -229,7 +236,7 @@ func (c *caller) coordinate(args command.Args, timeout time.Duration, done func(
 	return c.conduct(request, several, nil, timeout, done)
 }
 
-func (c *caller) conduct(request *basket.Request, several basket.Several, usher client.Usher, timeout time.Duration, done func(any, error)) *coordination {
+func (c *caller) conduct(request *basket.Request, several basket.Several, usher usher, timeout time.Duration, done func(any, error)) *coordination {
 	w := c.w
 	request.Room, request.Plenty = basket.MaxRoom, &c.plenty
 	request.Ensembles, request.LastLoss = w.ensembles, c.pass.Generation

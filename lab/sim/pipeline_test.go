@@ -183,7 +183,7 @@ func (o *pipedOrder) start() bool {
 	return starts
 }
 
-// Admit implements client.Usher. It is at times late, as a gateway's goroutine may be.
+// Admit implements usher. It is at times late, as a gateway's goroutine may be.
 func (o *pipedOrder) Admit(outlook basket.Outlook, answer func(bool)) bool {
 	o.outlook, o.answer = outlook, answer
 	if o.chance(0.05) {
@@ -194,10 +194,10 @@ func (o *pipedOrder) Admit(outlook basket.Outlook, answer func(bool)) bool {
 	return o.answer != nil
 }
 
-// Opens implements client.Usher.
+// Opens implements usher.
 func (o *pipedOrder) Opens() { o.place.Reopen() }
 
-// HeldUp implements client.Usher.
+// HeldUp implements usher.
 func (o *pipedOrder) HeldUp() { o.place.Yield().Run() }
 
 func (o *pipedOrder) ask(isRepeat bool) {

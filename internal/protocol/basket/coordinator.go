@@ -170,6 +170,9 @@ func (c *Coordinator) divide() {
 // Outcome returns the request's, once that is known. There may still be steps then.
 func (c *Coordinator) Outcome() (_ Result, _ Fate, known bool) { return c.result, c.fate, c.known }
 
+// IsKnown reports whether it is.
+func (c *Coordinator) IsKnown() bool { return c.known }
+
 // Needs returns the size of the values that the slots have last found.
 func (c *Coordinator) Needs() (bytes int) {
 	for i := range c.parts {

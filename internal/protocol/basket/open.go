@@ -12,7 +12,8 @@ import (
 type opening struct {
 	// mayHaveTicket is set from when it asks for one until it knows that to have gone. Deferred is set if the last got none.
 	mayHaveTicket, deferred bool
-	// openedAt is when it last asked.
+	// attempts counts how often it has asked, and openedAt is when it last did.
+	attempts int
 	openedAt time.Duration
 	// refusing is set once a clause has been found to fail, until a check passes.
 	refusing bool
@@ -46,7 +47,7 @@ func (c *Coordinator) goesWithOpen(p *part) bool {
 func (c *Coordinator) newAttempt(after time.Duration, checks func(*part) bool) {
 	binary.LittleEndian.PutUint64(c.decision.ID[:], c.decision.Try()+1)
 	c.mayHaveTicket, c.hasWaited, c.awaited, c.unkept = true, false, 1, 0
-	c.openedAt = c.now + after
+	c.attempts, c.openedAt = c.attempts+1, c.now+after
 	o := Opening{c.decision.Attempt, c.decision.Saving, c.request.Terms}
 	c.sendHome(Step{Command: OpenCommand, After: after, part: -1}, o.Append(c.bytes))
 	open := len(c.steps) - 1

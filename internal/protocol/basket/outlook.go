@@ -22,7 +22,7 @@ type Outlook struct {
 	Takes []TriedTake
 	// NeedsClaims is as in a Result.
 	NeedsClaims bool
-	// Opens is set if the steps begin an attempt, so that no earlier decision stands.
+	// Opens is set if the steps begin a further attempt, so that no earlier decision stands.
 	Opens bool
 	// HeldUp is set once the request has had to wait for another.
 	HeldUp bool
@@ -46,7 +46,7 @@ func (c *Coordinator) Outlook() (o Outlook) {
 	var write *Step
 	for i := range c.steps {
 		s := &c.steps[i]
-		if o.Opens = o.Opens || s.Command == OpenCommand; s.Writes && !s.Tidies {
+		if o.Opens = o.Opens || s.Command == OpenCommand && c.attempts > 1; s.Writes && !s.Tidies {
 			write = s
 		}
 	}

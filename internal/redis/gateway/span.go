@@ -21,6 +21,8 @@ type span struct {
 	// account is the caller's, which may change as soon as the command has been answered.
 	account *account
 	command *resp.Forwarded
+	// ticket is the command's.
+	ticket  *admission.Ticket
 	request *basket.Request
 	several basket.Several
 	slots   []int
@@ -33,9 +35,7 @@ type span struct {
 	// asking has an answer only while the call waits for a verdict. verdict is the last that it has had.
 	asking  plea
 	verdict admission.Verdict
-	// review is nil unless the call is under way. It is under the caller's lock.
-	review *time.Timer
-	stages client.Stages
+	stages  client.Stages
 }
 
 // valueCopies is how often a value is held on its way to the reply.
@@ -53,6 +53,7 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 	}
 	c.sequence.JoinSpan(&s.place, request)
 	f.Place, f.Ticket = &s.place, c.enter(f.Uses, time.Now(), &f.TicketRoom)
+	s.ticket = f.Ticket
 	c.mu.Unlock()
 	c.detours.add(s, s.slots)
 	s.start()
@@ -99,33 +100,18 @@ func (s *span) start() {
 	default:
 		s.call.Span(client.Span{Request: *s.request, Several: s.several, Room: s.room, Sender: s, Usher: s, Stages: &s.stages,
 			Payer: c.payer, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
-		s.watch(cluster)
 		cluster.Start(&s.call)
 	}
 }
 
-// watch keeps a slow span from holding up its caller's later ones. They may mark before it. And if it needs a slot which is down, it
-// is called off once it keeps them from a sound one. A shorter outage than one command's time may be a failover, which it must wait out.
-func (s *span) watch(cluster *client.Client) {
-	const every = 20 * time.Millisecond
-	c, ticket := s.caller, s.command.Ticket
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	var review *time.Timer
-	review = time.AfterFunc(every, func() {
-		s.HeldUp()
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if s.review != review {
-			return
-		}
-		if ticket.Stage() != admission.Launched && s.place.IsAwaited() && s.isPartlyDown(answerWithin) {
-			cluster.CallOff(&s.call)
-		} else {
-			review.Reset(every)
-		}
-	})
-	s.review = review
+// Review implements client.Usher. It keeps a slow span from holding up its caller's later ones. They may mark before it. And if it needs
+// a slot which is down, it is called off once it keeps them from a sound one. A shorter outage than one command's time may be a
+// failover, which it must wait out.
+func (s *span) Review() (callsOff bool) {
+	s.HeldUp()
+	s.caller.mu.Lock()
+	defer s.caller.mu.Unlock()
+	return s.ticket.Stage() != admission.Launched && s.place.IsAwaited() && s.isPartlyDown(answerWithin)
 }
 
 // isPartlyDown reports whether some of its slots have been down for so long, and others have not.
@@ -154,10 +140,6 @@ func (s *span) hindrance(now time.Time) *wire.Error {
 func (*span) Prefetch() {}
 
 func (s *span) ended() {
-	s.caller.mu.Lock()
-	s.review.Stop()
-	s.review = nil
-	s.caller.mu.Unlock()
 	f, err := s.command, s.call.Err
 	switch refusal := nodeError(err); {
 	case err == nil:

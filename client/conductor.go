@@ -1,0 +1,229 @@
+package client
+
+import (
+	"crypto/rand"
+	"errors"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/mux"
+)
+
+// conductor carries out the steps of a basket.Coordinator, each as a call of its own. It has no goroutine and no timer:
+// whoever reads a step's reply sends the steps that follow, and the sweeper renews it.
+type conductor struct {
+	client          *Client
+	began, deadline instant
+	group           int
+	payer           uint32
+	// pass belongs to the spanQueue, and index to the conductors.
+	pass  pass
+	index int
+
+	mu sync.Mutex
+	// machine is nil before the first step, and after the last.
+	machine *basket.Coordinator
+	// call is nil once it is done, which may be before the last step.
+	call    *Call
+	renewAt instant
+	// underWay counts the steps, and trouble is why the last of those that matter to the call has failed.
+	underWay int
+	trouble  error
+	// paused is set once it has waited for another request, and rerouted once a step's leader has been replaced.
+	paused, rerouted bool
+	// over is nil until somebody waits for it to be closed, after the last step.
+	over chan struct{}
+}
+
+var (
+	spareMachines = sync.Pool{New: func() any { return new(basket.Coordinator) }}
+	outboxes      = sync.Pool{New: func() any { return new(basket.Outbox) }}
+)
+
+var errContended = ServerError("TRYAGAIN undecided: other requests across slots had its keys, or the cluster gave it up")
+
+// conduct starts a call whose keys are in several slots.
+func (b *batch) conduct(call *Call) {
+	d := &conductor{client: b.client, began: b.now, deadline: call.deadline, group: call.relay.Group, payer: call.relay.Payer, call: call}
+	call.keepsPlace = call.named.request.Pays()
+	if b.client.meetsOutage(call.named.request, 2*b.client.options.StartWithin) {
+		d.start(b) // That is longer than a failover, so it would only keep a pass from others.
+	} else if starts, err := b.client.conductors.queue.enter(d, b.now); err != nil {
+		call.finish(err)
+	} else if starts {
+		d.start(b)
+	}
+}
+
+// meetsOutage reports whether a request needs an ensemble that has been asked in vain for so long.
+func (c *Client) meetsOutage(r *basket.Request, atLeast time.Duration) bool {
+	isDown := c.Outage(atLeast)
+	return isDown != nil && (isDown(slot.Of(r.Key)) ||
+		slices.ContainsFunc(r.Clauses, func(clause basket.Clause) bool { return isDown(slot.Of(clause.Key)) }))
+}
+
+func (d *conductor) start(b *batch) {
+	var seed [16]byte
+	rand.Read(seed[:])
+	r := d.call.named.request
+	r.Plenty, r.Ensembles, r.LastLoss = &b.client.conductors.plenty, len(*b.client.routes.Load()), b.client.home.lastLoss()
+	d.mu.Lock()
+	d.machine, d.renewAt = spareMachines.Get().(*basket.Coordinator), b.now+basket.RenewEvery
+	d.machine.Reset(r, seed, d.deadline-d.began)
+	b.client.conductors.add(d, b.now)
+	d.advance(b, (*basket.Coordinator).Start)
+}
+
+// review is for the sweeper.
+func (d *conductor) review(b *batch) {
+	d.mu.Lock()
+	call := d.call
+	if call == nil {
+		d.mu.Unlock()
+		return
+	}
+	usher := call.named.usher
+	if b.now < d.renewAt {
+		d.mu.Unlock()
+	} else {
+		d.renewAt = max(d.renewAt+basket.RenewEvery, b.now+basket.RenewEvery/2)
+		isStuck := d.client.meetsOutage(call.named.request, basket.RenewEvery/2)
+		if d.advance(b, (*basket.Coordinator).Renew); isStuck {
+			d.client.conductors.queue.leave(b, d, troubled)
+		}
+	}
+	if usher != nil && usher.Review() {
+		d.callOff()
+	}
+}
+
+func (d *conductor) callOff() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.call != nil {
+		d.call.cancelled.Store(true)
+		d.client.sweeper.noteCancel()
+	}
+}
+
+// ended takes in how a step has ended. The body lasts only for this call.
+func (d *conductor) ended(b *batch, s *stepCall, body []byte, err error) {
+	reply := basket.Reply{Fate: basket.Unknown}
+	switch {
+	case err == nil:
+		reply = basket.Reply{Body: body}
+	case errors.Is(err, ErrNotApplied):
+		reply.Fate = basket.NotApplied
+	}
+	d.mu.Lock()
+	if d.underWay--; err != nil && !s.Tidies {
+		d.trouble = err
+	}
+	if d.call != nil {
+		d.rerouted = d.rerouted || s.firstLeader != nil && s.firstLeader != d.client.routes.Load().of(s.slot).node
+		d.paused = d.paused || s.pauses > 0
+		d.call.named.stages.note(&s.Step, s.startedAt-d.began, b.now-d.began)
+	}
+	step := s.Step
+	s.free()
+	d.advance(b, func(machine *basket.Coordinator) []basket.Step { return machine.Handle(step, reply, b.now-d.began) })
+}
+
+// advance tells the machine of an event, starts the steps that follow, and ends the call if its outcome is known. It unlocks mu.
+func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.Step) {
+	outbox := outboxes.Get().(*basket.Outbox)
+	defer outboxes.Put(outbox)
+	d.machine.WriteTo(outbox)
+	steps, call := event(d.machine), d.call
+	ends := call != nil && d.machine.IsKnown()
+	if d.underWay += len(steps); d.underWay > 0 && len(steps) == 0 && !ends {
+		d.mu.Unlock() // Its round has other steps under way.
+		return
+	}
+	var sender Sender
+	var u Usher
+	var outlook basket.Outlook
+	if call != nil {
+		if sender, u = call.relay.Sender, call.named.usher; u != nil {
+			outlook = d.machine.Outlook()
+		}
+	}
+	for i := range steps {
+		d.paused = d.paused || steps[i].After > 0 || steps[i].Waits
+	}
+	how := d.passage(ends)
+	var err error
+	if ends {
+		err, d.call = d.conclude(call), nil
+	}
+	if d.underWay == 0 {
+		d.retire()
+	}
+	d.mu.Unlock()
+
+	var held *stepCall
+	lastHeld := &held
+	for i := range steps {
+		if s := d.callFor(&steps[i], call, sender, b.now); outlook.Holds(&steps[i]) {
+			*lastHeld, lastHeld = s, &s.nextHeld
+		} else {
+			s.start(b)
+		}
+	}
+	// The request that it waits for may need its pass.
+	if parks := u != nil && usher(u, &outlook, held); ends || parks {
+		d.client.conductors.queue.leave(b, d, how)
+	}
+	if ends {
+		call.finish(err)
+	}
+}
+
+func (d *conductor) passage(ends bool) passage {
+	switch {
+	case d.rerouted:
+		return rerouted
+	case !ends || d.paused || d.trouble != nil:
+		return troubled
+	}
+	return smooth
+}
+
+// retire follows the last step.
+func (d *conductor) retire() {
+	d.machine.Clear()
+	spareMachines.Put(d.machine)
+	d.machine = nil
+	if d.client.conductors.remove(d); d.over != nil {
+		close(d.over)
+	}
+}
+
+// conclude gives a call its reply, and returns its error.
+func (d *conductor) conclude(call *Call) error {
+	switch result, fate, _ := d.machine.Outcome(); {
+	case fate == basket.Unknown && result.Error != "":
+		return failure(ErrUnknown, ServerError(mux.ErrorLine(result.Error)))
+	case fate == basket.Unknown && d.client.closed():
+		return errAbandoned
+	case fate == basket.NotApplied && d.client.closed():
+		return errClosed
+	case fate == basket.Unknown && errors.Is(d.trouble, ErrUnknown), fate == basket.NotApplied && errors.Is(d.trouble, ErrNotApplied):
+		return d.trouble
+	case fate == basket.Unknown:
+		return failure(ErrUnknown, errors.New("the answer to its decision was lost"))
+	case fate == basket.NotApplied:
+		return timeout(ErrNotApplied, errContended)
+	case fate == basket.Cramped:
+		return failure(ErrNotApplied, ServerError("TOOBIG "+strconv.Itoa(d.machine.Needs())))
+	case result.Error != "":
+		return failure(ErrNotApplied, ServerError(mux.ErrorLine(result.Error)))
+	default:
+		call.Reply = call.named.several.Reply(&result)
+		return nil
+	}
+}

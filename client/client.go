@@ -166,6 +166,7 @@ func (c *Client) Close() error {
 	grace, cancel := context.WithTimeout(c.life, closingGrace)
 	defer cancel()
 	c.AwaitSpans(grace)
+	c.tellAll(grace)
 	c.end()
 	<-c.sweeper.stopped
 	return nil

@@ -139,6 +139,11 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 	defer outboxes.Put(outbox)
 	d.machine.WriteTo(outbox)
 	steps, call := event(d.machine), d.call
+	if len(steps) > 0 && basket.IsNotice(steps[0].Command) {
+		// Those come last, and by themselves.
+		defer b.tell(d.client.conductors.notices.add(d.client.routes.Load(), steps), recycleNotices)
+		steps = nil
+	}
 	ends := call != nil && d.machine.IsKnown()
 	if d.underWay += len(steps); d.underWay > 0 && len(steps) == 0 && !ends {
 		d.mu.Unlock() // Its round has other steps under way.

@@ -14,8 +14,9 @@ const closingGrace = 100 * time.Millisecond
 
 // conductors is those of a client that have steps under way.
 type conductors struct {
-	queue  spanQueue
-	plenty basket.Plenty
+	queue   spanQueue
+	plenty  basket.Plenty
+	notices notices
 
 	// mu is taken after a conductor's.
 	mu sync.Mutex
@@ -45,7 +46,7 @@ func (cs *conductors) remove(d *conductor) {
 	cs.all = slices.Delete(cs.all, last, last+1)
 }
 
-// sweep reviews those that are due, and reports whether there are any at all.
+// sweep reviews those that are due, and sends the notices. It reports whether there are any conductors.
 func (cs *conductors) sweep(b *batch) (busy bool) {
 	var due []*conductor
 	cs.mu.Lock()
@@ -59,6 +60,7 @@ func (cs *conductors) sweep(b *batch) (busy bool) {
 	for _, d := range due {
 		d.review(b)
 	}
+	b.tell(cs.notices.take(), recycleNotices) // After the look at all, since a conductor leaves its notices before it goes.
 	return busy
 }
 

@@ -43,6 +43,15 @@ const (
 	ReleaseCommand = "tutti.release"
 )
 
+// TellCommand has no key. It carries up to MostNotices steps for one node, each of NoticeWords, and has one reply for all.
+const (
+	TellCommand              = "tutti.tell"
+	MostNotices, NoticeWords = 64, 3
+)
+
+// IsNotice reports whether a command's steps may travel in that way. Nothing waits for them.
+func IsNotice(command string) bool { return command == ForgetCommand || command == DischargeCommand }
+
 // Attempt is one try at a request.
 type Attempt struct {
 	// ID is random. Only its coordinator and the nodes know it, so nobody else can decide the attempt.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/feed"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -167,6 +168,7 @@ func init() {
 	add("tutti.group", 2, onNode((*local).joinGroup), nodesOnly|stateful)
 	add("tutti.role", 1, tellRole, nodesOnly)
 	add("tutti.exec", -3, onNode((*local).execRelayed), nodesOnly)
+	add(basket.TellCommand, -4, onNode((*local).takeNotices), nodesOnly)
 	add("tutti.count", 2, onNode((*local).countEnsemble), nodesOnly)
 	add("tutti.scan", -2, onNode((*local).scanEnsemble), nodesOnly)
 	add("tutti.flush", 2, onNode(flushPage), nodesOnly)

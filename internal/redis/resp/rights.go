@@ -64,7 +64,7 @@ var keyless = map[string][]string{
 	"client":  {"id", "setname", "getname", "info", "setinfo", "no-evict", "no-touch", "capa", "tracking", "caching"},
 	"cluster": {"slots", "shards", "nodes", "info", "myid", "myshardid", "keyslot"},
 	// The commands inside these are checked in their turn, and the far end of a tunnel has a login of its own.
-	"tutti.exec": nil, "tutti.tunnel": nil, "tutti.tunnelled": nil,
+	"tutti.exec": nil, "tutti.tell": nil, "tutti.tunnel": nil, "tutti.tunnelled": nil,
 	// These leave other users' keys out of their replies.
 	"scan": nil, "tutti.scan": nil,
 	// A node refuses these unless the user's prefixes cover the feed's.

@@ -66,7 +66,7 @@ var sequenceBugs = []mutant{
 	{"order-of-pools-without-releases", "a read of a pool and the release of its claim change places",
 		[]edit{{"protocol/admission", "return !st.place.isBasket }", "return false }"}}},
 	{"check-of-a-pool-that-has-ended", "a basket finds a pool whose last claim an earlier one releases",
-		[]edit{{"protocol/admission", "p.needsClaims || o.NeedsClaims;", "false;"}}},
+		[]edit{{"protocol/admission", "st.needsClaims || slices.Contains(o.NeedClaims, int(others.lane.slot))", "slices.Contains(o.NeedClaims, -1)"}}},
 	{"release-passes-a-check", "a basket finds a pool gone whose last claim a later one releases",
 		[]edit{{"protocol/admission", "return earlier.isShared() && !earlier", "return earlier.role == takes && !earlier"}}},
 	{"opposite-checks-overlap", "two baskets overlap though they want different values of a key",

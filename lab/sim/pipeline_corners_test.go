@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 )
@@ -149,7 +150,7 @@ func TestABasketThatReliesOnAPoolsClaimsDoesNotTryAgainAfterALaterRelease(t *tes
 	s := new(scriptedSequence)
 	check, release := s.joining(t, "CAS.DO check IFEQ {p} 4"), s.joining(t, "CAS.DO release DEL {p}last")
 	check.Start()
-	check.Ask(basket.Outlook{Intent: basket.Committing, NeedsClaims: true}, false)
+	check.Ask(basket.Outlook{Intent: basket.Committing, NeedClaims: []int{slot.Of("p")}}, false)
 	if starts, _ := release.Start(); !starts {
 		t.Fatal("the release waits for a basket that is settled")
 	}

@@ -207,6 +207,7 @@ func (o *pipedOrder) ask(isRepeat bool) {
 	switch {
 	case verdict == admission.Wait || verdict == admission.Park:
 		o.reach(map[bool]string{false: "basket waits to mark", true: "basket waits to refuse"}[refuses])
+		wakes.Run()
 		return
 	case verdict == admission.Restart:
 		o.reach(map[bool]string{false: "basket gives way", true: "basket checks again"}[refuses])

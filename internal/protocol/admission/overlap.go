@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
 )
@@ -15,7 +16,7 @@ import (
 //  4. If a later one has committed, a basket is not refused by a check or a pool that they share. It ends unapplied. That takes a
 //     slow basket, and somebody else's write at that moment. It also does if its decision is turned down, and another would be out of order.
 //  5. A release starts when the earlier takes and checks of its slot are settled, or else in a burst.
-//  6. A basket that relies on a pool which may end with its last claim follows the earlier releases of its slots.
+//  6. A basket that relies on a pool which may end with its last claim follows the earlier releases of that slot.
 
 // Crowd is how many unsettled takes a slot may have before its releases go in bursts. At a sold-out pool, each release and the take
 // that it serves need several commits, so in strict order a longer queue would only grow. In a burst, all the releases that
@@ -81,10 +82,11 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 		if left, tried := st.leftAfter(o); tried && !isRepeat && !st.isOutdated(o) {
 			st.noteLeft(left, o.Intent, others)
 		}
+		st.needsClaims = st.needsClaims || slices.Contains(o.NeedClaims, int(others.lane.slot))
 	}
 	var verdict Verdict
-	switch p.needsClaims = p.needsClaims || o.NeedsClaims; {
-	case p.needsClaims && (p.sawRelease || p.followsRelease()):
+	switch {
+	case p.followsRelease():
 		verdict = Restart
 	case o.Intent == basket.Marking:
 		verdict = p.askToMark(o)
@@ -98,6 +100,8 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 		p.phase, p.yields = unstarted, true
 	case verdict == Send && o.Intent != basket.Marking:
 		p.settle(o)
+	case o.Intent == basket.Refusing:
+		return verdict, p.Yield() // It will not mark.
 	default:
 		return verdict, nil
 	}
@@ -106,7 +110,7 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 
 func (p *Place) followsRelease() bool {
 	for st, others := range p.stakes {
-		if st.isShared() && others.nearest(isRelease) != nil {
+		if st.needsClaims && (st.sawRelease || st.isShared() && others.nearest(isRelease) != nil) {
 			return true
 		}
 	}
@@ -240,7 +244,7 @@ func (st *stake) heedsReleases() bool { return st.role == takes || st.role == re
 func (st *stake) tellOfRelease(others neighbours) {
 	for i := 0; st.role == releases && i < len(others.later); i++ {
 		later := &others.later[i]
-		later.mayPass, later.place.sawRelease = later.mayPass || later.heedsReleases(), true
+		later.mayPass, later.sawRelease = later.mayPass || later.heedsReleases(), true
 		if st.place.phase != refusing {
 			later.left = max(later.left, later.left+later.amount) // That is a guess, which the first check corrects.
 		}
@@ -327,7 +331,7 @@ func isUnsettledTake(st *stake) bool { return st.role == takes && !st.place.isSe
 
 // releaseToFollow returns one that must leave before a basket starts, or nil. At a pool that is empty, that only saves work.
 func (st *stake) releaseToFollow(others neighbours) *Place {
-	if st.role == takes && st.left < st.amount || st.isShared() && st.place.needsClaims {
+	if st.role == takes && st.left < st.amount || st.isShared() && st.needsClaims {
 		return others.nearest(isRelease)
 	}
 	return nil
@@ -344,7 +348,7 @@ func (st *stake) basketToFollow(others neighbours) *Place {
 // passClaims is for a stake that starts. A release may end a pool on which an earlier basket relies, so that one must not try again.
 func (st *stake) passClaims(others neighbours) {
 	for i := 0; st.role == releases && i < len(others.earlier); i++ {
-		if earlier := &others.earlier[i]; earlier.isShared() && earlier.place.phase == committing && earlier.place.needsClaims {
+		if earlier := &others.earlier[i]; earlier.isShared() && earlier.needsClaims && earlier.place.phase == committing {
 			earlier.place.relied = true
 		}
 	}

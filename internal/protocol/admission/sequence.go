@@ -42,8 +42,6 @@ type Place struct {
 	phase           phase
 	// yields is set once later baskets need not let it mark first.
 	yields bool
-	// needsClaims is as in its Outlook. It then follows the earlier releases of its slots. sawRelease is set if one has left since it started.
-	needsClaims, sawRelease bool
 	// relied is set if later baskets rely on how it has been settled, so that it must not end otherwise.
 	relied bool
 	// behind counts the earlier takes from its busiest pool that were unsettled when it started.
@@ -220,10 +218,10 @@ func (p *Place) Start() (starts bool, _ Wakes) {
 			return false, nil
 		}
 	}
-	p.phase, p.behind, p.sawRelease = running, 0, false
+	p.phase, p.behind = running, 0
 	var wakes Wakes
 	for st, others := range p.stakes {
-		st.mayPass, st.mayFail, st.least, st.startedLate = false, false, unknownLeft, st.passed
+		st.mayPass, st.mayFail, st.sawRelease, st.least, st.startedLate = false, false, false, unknownLeft, st.passed
 		p.behind, wakes = max(p.behind, st.rivalsAhead(others)), st.beginBurst(others, wakes)
 		st.passClaims(others)
 	}

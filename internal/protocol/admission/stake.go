@@ -31,6 +31,8 @@ type stake struct {
 	mayPass, mayFail bool
 	// passed is set once a later basket with the same check or pool has been let commit. startedLate is set if this one has started since.
 	passed, startedLate bool
+	// needsClaims is set once an Outlook has said so of its slot. It then follows the earlier releases there. sawRelease is set if one has left since it started.
+	needsClaims, sawRelease bool
 	// inBurst is set for a release that goes along with an earlier one.
 	inBurst bool
 }

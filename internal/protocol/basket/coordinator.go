@@ -93,11 +93,12 @@ type Coordinator struct {
 	outgoing
 	// usual spares most requests any other memory.
 	usual struct {
-		parts     [usualParts]part
-		order     [usualClauses / 2]int
-		committed [usualParts]CommittedPart
-		versions  [usualClauses / 4]uint64
-		takes     [2]TriedTake
+		parts      [usualParts]part
+		order      [usualClauses / 2]int
+		committed  [usualParts]CommittedPart
+		versions   [usualClauses / 4]uint64
+		takes      [2]TriedTake
+		needClaims [1]int
 	}
 }
 

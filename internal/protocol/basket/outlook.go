@@ -20,8 +20,8 @@ type Outlook struct {
 	Failed int
 	// Takes has those that a slot has tried.
 	Takes []TriedTake
-	// NeedsClaims is as in a Result.
-	NeedsClaims bool
+	// NeedClaims has the slots whose Results say NeedsClaims.
+	NeedClaims []int
 	// Opens is set if the steps begin a further attempt, so that no earlier decision stands.
 	Opens bool
 	// HeldUp is set once the request has had to wait for another.
@@ -60,10 +60,12 @@ func (c *Coordinator) Outlook() (o Outlook) {
 	default:
 		o.Intent, o.Failed = Refusing, c.result.Failed
 	}
-	o.Takes = c.usual.takes[:0]
+	o.Takes, o.NeedClaims = c.usual.takes[:0], c.usual.needClaims[:0]
 	for i := range c.parts {
 		left := c.parts[i].vote.Left
-		o.NeedsClaims = o.NeedsClaims || c.parts[i].vote.NeedsClaims
+		if c.parts[i].vote.NeedsClaims {
+			o.NeedClaims = append(o.NeedClaims, c.parts[i].Slot)
+		}
 		for _, clause := range c.parts[i].clauses {
 			if len(left) > 0 && c.request.Clauses[clause].Verb == Take {
 				o.Takes, left = append(o.Takes, TriedTake{clause + 1, left[0]}), left[1:]

@@ -92,6 +92,7 @@ func (s *span) ask(isRepeat bool) (parks bool) {
 		c.mu.Unlock()
 	}
 	if verdict == admission.Wait || verdict == admission.Park {
+		wakes.Run()
 		return verdict == admission.Park
 	}
 	s.asking, s.verdict = plea{}, verdict

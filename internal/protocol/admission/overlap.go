@@ -9,7 +9,7 @@ import (
 
 // This file is for baskets that overlap. A basket is settled once it has been let commit or save its refusal.
 //
-//  1. It marks after the earlier ones have, unless those are slow. So the slots mostly see them in order.
+//  1. It marks after the earlier ones have, unless those are slow, or share only a pool that has plenty. So the slots mostly see them in order.
 //  2. It marks and commits only if each of its pools keeps enough for all the earlier takes that are unsettled.
 //  3. A refusal is saved only when the earlier ones are settled and the earlier releases have left. If one of those has
 //     found or left things otherwise, the basket begins again.
@@ -120,7 +120,7 @@ func (p *Place) followsRelease() bool {
 // askToMark never has a basket wait that has been held up. It may have places in the slots' queues, with an earlier one behind it.
 func (p *Place) askToMark(o basket.Outlook) Verdict {
 	for st, others := range p.stakes {
-		if st.isShared() && !o.HeldUp && !p.yields && p.sleepsOn(others.nearest(st.marksAfter)) {
+		if st.isShared() && !o.HeldUp && !p.yields && !st.hasPlenty(others) && p.sleepsOn(others.nearest(st.marksAfter)) {
 			return Wait
 		}
 	}
@@ -141,6 +141,11 @@ func (st *stake) isOutdated(o basket.Outlook) bool {
 	return st.role == takes && st.mayFail && o.Intent == basket.Marking && !o.HeldUp
 }
 
+// hasPlenty reports whether a take's pool has been seen to have so much that the order of the takes cannot matter.
+func (st *stake) hasPlenty(others neighbours) bool {
+	return st.role == takes && st.left != unknownLeft && others.lane.isAmple(st.left)
+}
+
 func (st *stake) isShared() bool { return st.role == checks || st.role == takes }
 
 func (st *stake) marksAfter(earlier *stake) bool {
@@ -149,7 +154,7 @@ func (st *stake) marksAfter(earlier *stake) bool {
 
 func (p *Place) askToCommit(o basket.Outlook) Verdict {
 	for st, others := range p.stakes {
-		if left, _ := st.leftAfter(o); st.role == takes && min(left, st.least) < st.needed(others) {
+		if left, _ := st.leftAfter(o); st.role == takes && !others.lane.isAmple(min(left, st.least)) && min(left, st.least) < st.needed(others) {
 			return Restart
 		}
 	}
@@ -212,8 +217,8 @@ func (p *Place) settle(o basket.Outlook) {
 }
 
 func (st *stake) tellLater(others neighbours, found outcome, left int64) {
-	for i := range others.later {
-		if later := &others.later[i]; later.overlaps(st) {
+	for i := others.to; i < len(others.lane.stakes); i++ {
+		if later := &others.lane.stakes[i]; later.overlaps(st) {
 			enough := found == passes && left >= later.amount
 			later.mayPass, later.mayFail, later.least = later.mayPass || enough, !enough, min(later.least, left)
 		}
@@ -222,13 +227,16 @@ func (st *stake) tellLater(others neighbours, found outcome, left int64) {
 
 // pass is for a stake that commits. It may have the units of an earlier one whose commit has been turned down.
 func (st *stake) pass(others neighbours, left int64) {
-	left -= st.needed(others)
-	for i := range others.earlier {
-		earlier := &others.earlier[i]
+	isTight := st.role == takes && !others.lane.isAmple(left)
+	if isTight {
+		left -= st.needed(others)
+	}
+	for i := range others.from {
+		earlier := &others.lane.stakes[i]
 		if !earlier.overlaps(st) {
 			continue
 		}
-		if earlier.passed = true; earlier.place.phase == committing {
+		if earlier.passed = true; isTight && earlier.place.phase == committing {
 			left -= earlier.amount
 			earlier.place.relied = earlier.place.relied || left < 0
 		}
@@ -242,8 +250,8 @@ func (st *stake) heedsReleases() bool { return st.role == takes || st.role == re
 
 // tellOfRelease is for a stake that is leaving. A release that was refused may have found its claim gone already.
 func (st *stake) tellOfRelease(others neighbours) {
-	for i := 0; st.role == releases && i < len(others.later); i++ {
-		later := &others.later[i]
+	for i := others.to; st.role == releases && i < len(others.lane.stakes); i++ {
+		later := &others.lane.stakes[i]
 		later.mayPass, later.sawRelease = later.mayPass || later.heedsReleases(), true
 		if st.place.phase != refusing {
 			later.left = max(later.left, later.left+later.amount) // That is a guess, which the first check corrects.
@@ -272,30 +280,19 @@ func (st *stake) noteLeft(left int64, intent basket.Intent, others neighbours) {
 	} else if intent != basket.Committing {
 		left += st.amount
 	}
+	isNews := !others.lane.isAmple(min(left, st.left)) || st.left == unknownLeft
 	st.left = left
-	for _, some := range [...][]stake{others.earlier, others.later} {
-		for i := range some {
-			if some[i].key == st.key {
-				some[i].left = left
-			}
+	for i := 0; isNews && i < len(others.lane.stakes); i++ {
+		if other := &others.lane.stakes[i]; other.key == st.key && other.place != st.place {
+			other.left = left
 		}
 	}
-}
-
-// leftOf returns what a new take from a pool should expect.
-func (l *lane) leftOf(pool uint64) int64 {
-	for i := len(l.stakes) - 1; i >= 0; i-- {
-		if st := &l.stakes[i]; st.key == pool && st.role == takes {
-			return st.left
-		}
-	}
-	return unknownLeft
 }
 
 // needed returns the sum of the earlier takes from a pool that are unsettled. Some of them may have their units already.
 func (st *stake) needed(others neighbours) (sum int64) {
-	for i := range others.earlier {
-		if earlier := &others.earlier[i]; st.isUnsettledRival(earlier) {
+	for i := range others.from {
+		if earlier := &others.lane.stakes[i]; st.isUnsettledRival(earlier) {
 			sum = min(sum+earlier.amount, basket.MaxAmount)
 		}
 	}
@@ -307,7 +304,7 @@ func (st *stake) rivalsAhead(others neighbours) uint64 {
 	if st.role != takes || st.left >= st.amount {
 		return 0
 	}
-	return uint64(count(others.earlier, st.isUnsettledRival))
+	return uint64(count(others.earlier(), st.isUnsettledRival))
 }
 
 func count(stakes []stake, matches func(*stake) bool) (n int) {
@@ -324,7 +321,7 @@ const standIns = 4
 
 // wouldDeprive reports whether a take seems to find enough, and to leave too little for all but some of the earlier ones.
 func (st *stake) wouldDeprive(others neighbours, but int64) bool {
-	return st.role == takes && st.left >= st.amount && st.left-st.amount < st.needed(others)-but*st.amount
+	return st.role == takes && st.left >= st.amount && !others.lane.isAmple(st.left) && st.left-st.amount < st.needed(others)-but*st.amount
 }
 
 func isUnsettledTake(st *stake) bool { return st.role == takes && !st.place.isSettled() }
@@ -347,8 +344,8 @@ func (st *stake) basketToFollow(others neighbours) *Place {
 
 // passClaims is for a stake that starts. A release may end a pool on which an earlier basket relies, so that one must not try again.
 func (st *stake) passClaims(others neighbours) {
-	for i := 0; st.role == releases && i < len(others.earlier); i++ {
-		if earlier := &others.earlier[i]; earlier.isShared() && earlier.needsClaims && earlier.place.phase == committing {
+	for i := 0; st.role == releases && i < others.from; i++ {
+		if earlier := &others.lane.stakes[i]; earlier.isShared() && earlier.needsClaims && earlier.place.phase == committing {
 			earlier.place.relied = true
 		}
 	}
@@ -356,11 +353,11 @@ func (st *stake) passClaims(others neighbours) {
 
 // beginBurst is for a stake that starts.
 func (st *stake) beginBurst(others neighbours, wakes Wakes) Wakes {
-	if st.role != releases || st.inBurst || count(others.later, isUnsettledTake) <= Crowd {
+	if st.role != releases || st.inBurst || count(others.later(), isUnsettledTake) <= Crowd {
 		return wakes
 	}
-	for i := range min(len(others.later), mostAhead) {
-		if later := &others.later[i]; isRelease(later) && later.place.phase == unstarted {
+	for i := range min(len(others.later()), mostAhead) {
+		if later := &others.later()[i]; isRelease(later) && later.place.phase == unstarted {
 			later.inBurst, wakes = true, later.place.rouse(wakes)
 		}
 	}

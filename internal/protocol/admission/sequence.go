@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/mono"
 )
 
@@ -20,14 +19,11 @@ type Sequence struct {
 	// lanes has the stakes of each slot, in the order of their places. None is empty.
 	lanes  map[uint16]*lane
 	joined uint64
+	// grown is set once the map has had over fewLanes. It never shrinks, so it is then dropped when it is empty.
+	grown bool
 }
 
-type lane struct {
-	slot   uint16
-	stakes []stake
-	// parked are waiting for any change among the takes, since the units that they would find are for earlier ones.
-	parked []*Place
-}
+const fewLanes = 7
 
 // Place is a command's stay in a Sequence. It must not move meanwhile.
 type Place struct {
@@ -35,8 +31,9 @@ type Place struct {
 	Wake func()
 
 	number uint64
-	// lanes is nil once it has left.
-	lanes []*lane
+	// stretches has one for each of its slots, and is nil once it has left. Room backs it for most.
+	stretches []stretch
+	room      [6]stretch
 	// spans is set for a request across slots, and isBasket if that is a CAS.DO.
 	spans, isBasket bool
 	phase           phase
@@ -94,67 +91,43 @@ func (s *Sequence) begin(p *Place, spans bool) {
 	}
 	s.joined++
 	*p = Place{Wake: p.Wake, number: s.joined, spans: spans}
+	p.stretches = p.room[:0]
 }
 
 // mostStakes bounds the work of comparing two commands. One with more in a slot conflicts with all others there.
 const mostStakes = 32
 
 func (s *Sequence) add(p *Place, slot uint16, st stake) {
-	l := s.lanes[slot]
-	if l == nil {
-		l = &lane{slot: slot}
-		s.lanes[slot] = l
+	at := slices.IndexFunc(p.stretches, func(own stretch) bool { return own.lane.slot == slot })
+	if at < 0 {
+		l := s.lanes[slot]
+		if l == nil {
+			l = newLane(slot)
+			s.lanes[slot], s.grown = l, s.grown || len(s.lanes) > fewLanes
+		}
+		at, p.stretches = len(p.stretches), append(p.stretches, stretch{lane: l, from: len(l.stakes)})
 	}
-	n := len(l.stakes)
-	if n == 0 || l.stakes[n-1].place != p {
-		p.lanes = append(p.lanes, l)
-	}
-	if n >= mostStakes && l.stakes[n-mostStakes].place == p {
-		l.stakes[n-1] = stake{place: p, number: p.number, role: needsSlot}
+	own := &p.stretches[at]
+	if own.length == mostStakes {
+		own.lane.stakes[len(own.lane.stakes)-1] = stake{place: p, number: p.number, role: needsSlot}
 		return
 	}
-	if st.place, st.number = p, p.number; st.role == takes {
-		st.left = l.leftOf(st.key)
-	}
-	l.stakes = append(l.stakes, st)
-}
-
-// find returns the bounds of a place's stakes.
-func (l *lane) find(p *Place) (from, to int) {
-	from, found := slices.BinarySearchFunc(l.stakes, p.number, func(st stake, n uint64) int { return cmp.Compare(st.number, n) })
-	invariant.Check(found, "a place has a stake in each of its lanes")
-	for to = from; to < len(l.stakes) && l.stakes[to].place == p; {
-		to++
-	}
-	return from, to
+	st.place, st.number = p, p.number
+	own.lane.add(st)
+	own.length++
 }
 
 // stakes yields each of a place's, with its neighbours.
 func (p *Place) stakes(yield func(*stake, neighbours) bool) {
-	for _, l := range p.lanes {
-		from, to := l.find(p)
+	for i := range p.stretches {
+		l := p.stretches[i].lane
+		from, to := p.stretches[i].find(p)
 		for i := from; i < to; i++ {
-			if !yield(&l.stakes[i], neighbours{l, l.stakes[:from], l.stakes[from:to], l.stakes[to:]}) {
+			if !yield(&l.stakes[i], neighbours{l, from, to}) {
 				return
 			}
 		}
 	}
-}
-
-// neighbours is the stakes of a lane, as one of its places sees them.
-type neighbours struct {
-	lane                *lane
-	earlier, own, later []stake
-}
-
-// nearest returns the place of the last earlier stake that matches, or nil. Waiting for that one wakes few commands at a time.
-func (n neighbours) nearest(matches func(*stake) bool) *Place {
-	for i := len(n.earlier) - 1; i >= 0; i-- {
-		if matches(&n.earlier[i]) {
-			return n.earlier[i].place
-		}
-	}
-	return nil
 }
 
 // mostAhead is how many stakes may be ahead of a command that starts. That is some 200 orders, which keep a pool busy. More would
@@ -178,14 +151,14 @@ func (p *Place) conflict() *Place {
 	if p.isClear {
 		return nil
 	}
-	for _, l := range p.lanes {
-		if from, _ := l.find(p); from > mostAhead && p.spans {
-			return l.stakes[from-mostAhead-1].place
+	for i := range p.stretches {
+		if from, _ := p.stretches[i].find(p); from > mostAhead && p.spans {
+			return p.stretches[i].lane.stakes[from-mostAhead-1].place
 		}
 	}
 	for st, others := range p.stakes {
-		for i := len(others.earlier) - 1; i >= 0; i-- {
-			if earlier := &others.earlier[i]; st.mayConflictWith(earlier) && st.conflictsWith(earlier) {
+		for i := others.from - 1; i >= 0; i-- {
+			if earlier := &others.lane.stakes[i]; st.mayConflictWith(earlier) && st.conflictsWith(earlier) {
 				return earlier.place
 			}
 		}
@@ -240,8 +213,6 @@ func (p *Place) Answered() (latest mono.Time) {
 // Behind is for the Request of a basket that has just started.
 func (p *Place) Behind() uint64 { return p.behind }
 
-func (l *lane) park(p *Place) { l.parked = append(l.parked, p) }
-
 func (p *Place) outwaits(ahead *Place) bool {
 	if ahead != nil {
 		ahead.heirs = append(ahead.heirs, p)
@@ -270,13 +241,15 @@ func (p *Place) rouse(wakes Wakes) Wakes {
 
 // IsAwaited reports whether a later command is waiting for this one.
 func (p *Place) IsAwaited() bool {
-	return len(p.sleepers)+len(p.heirs) > 0 || slices.ContainsFunc(p.lanes, func(l *lane) bool { return len(l.parked) > 0 })
+	return len(p.sleepers)+len(p.heirs) > 0 || slices.ContainsFunc(p.stretches, func(own stretch) bool { return len(own.lane.parked) > 0 })
 }
 
 func (p *Place) changed() (wakes Wakes) {
 	wakes, p.sleepers = p.sleepers, nil
-	for _, l := range p.lanes {
-		wakes, l.parked = append(wakes, l.parked...), nil
+	for _, own := range p.stretches {
+		if l := own.lane; len(l.parked) > 0 {
+			wakes, l.parked = append(wakes, l.parked...), nil
+		}
 	}
 	slices.SortFunc(wakes, func(a, b *Place) int { return cmp.Compare(a.number, b.number) })
 	return wakes
@@ -290,17 +263,16 @@ func (s *Sequence) Leave(p *Place, answered mono.Time) Wakes {
 	}
 	p.sleepers, p.heirs, p.ahead = append(p.sleepers, p.heirs...), nil, nil
 	wakes := p.changed()
-	for _, l := range p.lanes {
-		from, to := l.find(p)
-		for i := to; i < len(l.stakes); i++ {
-			l.stakes[i].answered = max(l.stakes[i].answered, answered)
-		}
-		if l.stakes = slices.Delete(l.stakes, from, to); len(l.stakes) == 0 {
+	for i := range p.stretches {
+		l := p.stretches[i].lane
+		from, to := p.stretches[i].find(p)
+		if l.remove(from, to, answered); len(l.stakes) == 0 {
 			delete(s.lanes, l.slot)
+			l.free()
 		}
 	}
-	if p.lanes = nil; len(s.lanes) == 0 {
-		s.lanes = nil
+	if p.stretches = nil; len(s.lanes) == 0 && s.grown {
+		s.lanes, s.grown = nil, false
 	}
 	return wakes
 }

@@ -88,7 +88,7 @@ func (s *Sequence) JoinSpan(p *Place, r *basket.Request) {
 	}
 	for st, others := range p.stakes {
 		isWritten := func(own stake) bool { return own.key == st.key && own.role == writes }
-		r.Stepwise = r.Stepwise || p.isBasket && (st.heedsReleases() || st.role == checks && !slices.ContainsFunc(others.own, isWritten))
+		r.Stepwise = r.Stepwise || p.isBasket && (st.heedsReleases() || st.role == checks && !slices.ContainsFunc(others.own(), isWritten))
 	}
 }
 

@@ -26,7 +26,7 @@ const (
 //
 //   - those that name one of its keys, except for unsent ones that came within Grace, or with others by which a connection loads that key;
 //   - those that have been launched as Prompt, and may change what it sees without naming it, as a claim's release changes a pool;
-//   - all others of its slots that have been launched, unless their clients are seen to be there still.
+//   - all others of its slots that have been launched, unless their clients are its own, or are seen to be there still.
 //
 // Whoever launches a write looks for its client's hang-up afterwards. So a command that comes after a hang-up either
 // waits for the write, or the write is never sent.
@@ -94,7 +94,7 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 	for _, u := range a.Uses {
 		if f.isBusy(u) {
 			for _, c := range allInSlot {
-				r = r.with(f.find(u, c), a.Now, fewClients)
+				r = r.with(f.ofOthers(u, c, a.From), a.Now, fewClients)
 			}
 		}
 	}
@@ -126,6 +126,14 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 
 func (f *Fence) isBusy(u Use) bool { return f.busy[u.slot].Load() > 0 }
 
+// ofOthers returns the queue of a slot's launched writes, unless all are a connection's own. No command comes after its own hang-up.
+func (f *Fence) ofOthers(u Use, c class, own *Connection) *queue {
+	if q := f.find(u, c); q != nil && q.launcher != own {
+		return q
+	}
+	return nil
+}
+
 // everything returns the queue of the writes of all keys, if its shard is locked.
 func (f *Fence) everything(locked bool) *queue {
 	if !locked {
@@ -156,7 +164,7 @@ func (f *Fence) follow(t *Ticket, a Arrival, hasGrace bool) {
 			}
 		}
 		for _, c := range allInSlot {
-			if q := f.find(u, c); q != nil && q.presentAt < a.Now {
+			if q := f.ofOthers(u, c, a.From); q != nil && q.presentAt < a.Now {
 				q.wait(t, forAbsent, t.entered-1)
 			}
 		}
@@ -196,7 +204,7 @@ func (f *Fence) Leave(t *Ticket, answered mono.Time) (wakes []func()) {
 	wakes = f.remove(t, answered, func(*entry) bool { return true }, nil)
 	t.from.forget(t)
 	t.endWait(nil)
-	t.from, t.uses, t.room = nil, nil, [len(t.room)]entry{}
+	t.from, t.uses, t.spare, t.room = nil, nil, nil, [len(t.room)]entry{}
 	return wakes
 }
 

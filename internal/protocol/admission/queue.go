@@ -16,6 +16,8 @@ type queue struct {
 	waits           [waitKinds]list
 	// writers has those of a key that are in the Fence, even if they are no longer in taken.
 	writers writers
+	// launcher, unless nil, is the connection of all the launched writes.
+	launcher *Connection
 	// answered is the latest time with which a write has left.
 	answered mono.Time
 	// took is about the longest that a write has lately needed, once its way was clear.
@@ -89,6 +91,15 @@ func (q *queue) awaitedBy(kind waitKind) *list {
 func (q *queue) noteWrite(took time.Duration, answered mono.Time) {
 	const fading = 4
 	q.took = min(max(took, q.took-max(answered.Sub(q.answered), 0)/fading), LongestGrace/2)
+}
+
+func (q *queue) launch(t *Ticket, now mono.Time) {
+	if q.launched.first == nil {
+		q.launcher = t.from
+	} else if q.launcher != t.from {
+		q.launcher = nil
+	}
+	q.launched.add(q, t, now)
 }
 
 func (q *queue) follow(t *Ticket, hasGrace bool) {

@@ -28,23 +28,24 @@ type Ticket struct {
 	from  *Connection
 	// uses is nil unless it writes.
 	uses Footprint
-	// room has the first of its entries, of which used have been taken. That is enough for most writes.
-	used int
-	room [3]entry
+	// spare is for its next entries. At first that is room, which is enough for most writes.
+	spare []entry
+	room  [3]entry
 }
 
 func (t *Ticket) begin(f *Fence, a Arrival, shards shardSet) {
 	t.fence, t.shards, t.from, t.entered = f, shards, a.From, f.stamp(a.Now)
-	t.launched, t.answered, t.awaited, t.entries, t.uses, t.used = false, 0, 0, nil, nil, 0
+	t.launched, t.answered, t.awaited, t.entries, t.uses, t.spare = false, 0, 0, nil, nil, t.room[:]
 	t.stage.Store(uint32(Waiting))
 }
 
 func (t *Ticket) newEntry() *entry {
-	if t.used == len(t.room) {
-		return new(entry)
+	if len(t.spare) == 0 {
+		t.spare = make([]entry, max(2*len(t.uses), 1))
 	}
-	t.used++
-	return &t.room[t.used-1]
+	e := &t.spare[0]
+	t.spare = t.spare[1:]
+	return e
 }
 
 // Stage is how far a Ticket has got.
@@ -117,10 +118,7 @@ func (t *Ticket) Launch(pace Pace) bool {
 	if t.move(Clear, Launched) && !t.launched {
 		t.launched = true
 		now := mono.Time(f.latest.Load())
-		join := func(u Use, c class) {
-			q := f.queueFor(u, c)
-			q.launched.add(q, t, now)
-		}
+		join := func(u Use, c class) { f.queueFor(u, c).launch(t, now) }
 		for _, u := range t.uses {
 			if c := conflicts[u.access].ofKey; c != noClass {
 				join(u, c)

@@ -379,7 +379,7 @@ func (n *fakeNode) run(args []string, startBy int64) string {
 			}
 		}
 		return reply
-	case args[0] == "tutti.keep":
+	case args[0] == "tutti.keep", args[0] == "tutti.close":
 		return bulk("")
 	case startBy == 0:
 		f.t.Errorf("a write came without a start deadline: %q", args)

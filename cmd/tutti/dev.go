@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/redis/gateway"
+	"github.com/brightgate/tutti/internal/server"
 )
 
 func devCommand() *cobra.Command {
@@ -117,6 +118,7 @@ func devGatewayAddrs(cmd *cobra.Command, chosen string) []string {
 
 // startDevGateway starts a gateway at the first of the addresses that is free.
 func startDevGateway(c *devcluster.Cluster, credentials string, addrs []string) (g *gateway.Gateway, err error) {
+	server.SizeHeap()
 	cfg := gateway.Config{Addrs: c.Address(), Version: version()}
 	if credentials != "" {
 		caFile, _ := auth.ClientFiles(credentials, auth.Read)

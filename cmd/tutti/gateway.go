@@ -57,6 +57,7 @@ SIGTERM answers the commands that have been read before the gateway exits.`,
 			if err := f.resolve(cmd.Context()); err != nil {
 				return server.Refusal(err.Error())
 			}
+			server.SizeHeap()
 			defer rememberHosts(f.Addrs, f.Log)()
 			g, err := gateway.Start(f.Config)
 			if refusal, final := errors.AsType[gateway.Refusal](err); final {

@@ -25,6 +25,12 @@ const (
 	leastHeap = 4 << 20
 )
 
+// SizeHeap is for the process of a node or a gateway.
+func SizeHeap() {
+	limitHeapGrowth()
+	keepHeapWithinMemory()
+}
+
 // limitHeapGrowth sets the collector's target after each collection, unless the operator has.
 func limitHeapGrowth() {
 	if os.Getenv("GOGC") != "" {

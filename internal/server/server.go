@@ -152,8 +152,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	mostProcessors := processorsToBorrow()
-	limitHeapGrowth()
-	keepHeapWithinMemory()
+	SizeHeap()
 	s := &server{Config: cfg, born: time.Now(), runID: randomID(), wake: make(chan struct{}, 1), waiters: map[address.Address]time.Time{}}
 	s.Credentials.FleetTime, s.Credentials.Meta = s.fleetTime, s.metadata
 	s.ctx, s.fail = context.WithCancelCause(ctx)

@@ -85,7 +85,7 @@ func (s *span) start() {
 	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
 	s.call.Timeout = deadline.Sub(s.started)
 	switch {
-	case f.Writes && c.hungUpBy(c.gateway.pauses.instant(s.started)):
+	case f.Writes && c.mayWrite(f, 0, s.started) == errHungUp:
 		s.fail(errHungUp)
 	case s.call.Timeout <= 0 && cluster == nil:
 		s.fail(notApplied(c.account.lastTrouble()))

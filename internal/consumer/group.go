@@ -148,17 +148,21 @@ func (g *Group) Destroy(ctx context.Context) error {
 // Acknowledge ends the pending entries that have some ids, and counts them. After a failover the count may be too low.
 func (g *Group) Acknowledge(ctx context.Context, ids []feed.ID) (count int, _ error) {
 	for some := range slices.Chunk(ids, feed.MaxCount) {
-		o := feed.Order{Verb: feed.Acknowledge, Entries: make([]feed.Pending, len(some))}
-		for i, id := range some {
-			o.Entries[i].ID = id
-		}
-		result, err := g.order(ctx, o)
+		result, err := g.order(ctx, feed.Order{Verb: feed.Acknowledge, Entries: named(some)})
 		if err != nil {
 			return 0, err
 		}
 		count += result.Count
 	}
 	return count, nil
+}
+
+func named(ids []feed.ID) []feed.Pending {
+	entries := make([]feed.Pending, len(ids))
+	for i, id := range ids {
+		entries[i].ID = id
+	}
+	return entries
 }
 
 // Holders sums up the pending entries by consumer, in the order of their names.
@@ -173,9 +177,10 @@ func (g *Group) Pending(ctx context.Context, s feed.Selection) (_ []feed.Pending
 	return result.Entries, result.Now, err
 }
 
-// Claim hands some pending entries to a consumer, which may have them already. Rest is where to go on, or zero at the end.
-func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection) (entries []feed.Entry, rest feed.ID, _ error) {
-	result, err := g.order(ctx, feed.Order{Verb: feed.Claim, Consumer: consumer, Selection: s})
+// Claim hands some pending entries to a consumer, which may have them already. If any ids are given, it takes no others.
+// Rest is where to go on, or zero at the end.
+func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, only ...feed.ID) (entries []feed.Entry, rest feed.ID, _ error) {
+	result, err := g.order(ctx, feed.Order{Verb: feed.Claim, Consumer: consumer, Selection: s, Entries: named(only)})
 	if err != nil || len(result.Entries) == 0 {
 		return nil, result.Rest, err
 	}

@@ -153,8 +153,8 @@ func TestAFeedTellsEveryChangeWithItsCauseAndItsRequest(t *testing.T) {
 
 	// Nothing else sees what the feed has stored.
 	f.expect("DBSIZE", "9")
-	if keys := f.stock.Scan(f.ctx, 0, "\x00*", 1000).Iterator(); keys.Next(f.ctx) {
-		t.Errorf("SCAN finds %q", keys.Val())
+	for key, err := range dialWith(t, client.Options{Addrs: f.Address()}).Scan(f.ctx, "\x00*") {
+		t.Errorf("SCAN finds %q, %v", key, err)
 	}
 	restored := fed{Cluster: restoreOf(t, f.Cluster, func() {}), t: t, ctx: f.ctx}
 	restored.connect()
@@ -189,13 +189,15 @@ func TestAGroupKeepsAKeysEntriesInOrderAmongItsConsumers(t *testing.T) {
 	is(f.read("ann", ">", 0))
 	is(f.read("ann", first[0].ID, 0), "hall:{a}k 2")
 	is(claim("bob", first[1].ID, 5))
+	f.expect("XCLAIM feed:seats g bob 0 "+first[1].ID, "[]")
+	f.expect("XCLAIM feed:seats g eve 0 "+first[0].ID+" JUSTID", "["+first[0].ID+"]")
 	is(claim("bob", "0", 1), "hall:{a}k 1")
 	is(f.read("ann", "0", 0))
 	f.expect("XPENDING feed:seats g", fmt.Sprintf("[2 %s %s [[ann 1] [bob 1]]]", first[0].ID, first[1].ID))
 	f.expect("XPENDING feed:seats g IDLE 600000 - + 10", "[]")
 	f.expect("XAUTOCLAIM feed:seats g eve 600000 0", "[0-0 [] []]")
 	f.expect("XGROUP DELCONSUMER feed:seats g bob", "ERR the consumer has pending")
-	if p := f.stock.XPendingExt(f.ctx, &redis.XPendingExtArgs{Stream: seats, Group: "g", Start: "-", End: "+", Count: 9, Consumer: "bob"}).Val(); len(p) != 1 || p[0].RetryCount != 2 {
+	if p := f.stock.XPendingExt(f.ctx, &redis.XPendingExtArgs{Stream: seats, Group: "g", Start: "-", End: "+", Count: 9, Consumer: "bob"}).Val(); len(p) != 1 || p[0].RetryCount != 3 {
 		t.Errorf("bob has %v", p)
 	}
 	f.ack(first[0])

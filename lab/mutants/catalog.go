@@ -7,6 +7,7 @@ var catalog = slices.Concat(
 	durabilityBugs,
 	storeBugs,
 	watchBugs,
+	feedBugs,
 	cutBugs,
 	laneBugs,
 	readingBugs,

@@ -14,7 +14,7 @@ import (
 // A Step is the kv.Op that carries out a group's order, at the feed's home.
 //
 // It keeps each key's entries in order by one rule: an entry is given to a consumer only if every earlier entry of its key
-// has been acknowledged, comes in the same reply or, unless the entry is new, is pending for that same consumer.
+// has been acknowledged, or comes in the same reply. Only a consumer that pages through its own pending entries may pass those.
 type Step struct {
 	Rights
 	Order  feed.Order
@@ -158,8 +158,11 @@ func (s *Step) deliver() feed.Fault {
 			pendingKeys = make(map[uint32]bool, len(c.pending))
 		}
 		for _, p := range c.pending {
-			if pendingKeys[p.KeyHash] = true; p.Token == delivery.Token {
-				s.Result.Entries = append(s.Result.Entries, p) // An earlier copy of the order has delivered it.
+			// An earlier copy of the order may have delivered it, and somebody may since have claimed one before it.
+			if p.Token == delivery.Token && !pendingKeys[p.KeyHash] {
+				s.Result.Entries = append(s.Result.Entries, p)
+			} else {
+				pendingKeys[p.KeyHash] = true
 			}
 		}
 		room := min(feed.MaxRun-len(c.pending), feed.MaxPending-s.group.pending)
@@ -205,14 +208,19 @@ func (s *Step) pick() {
 	}
 	slices.SortFunc(all, func(a, b held) int { return a.ID.Compare(b.ID) })
 	o, claims := &s.Order, s.Order.Verb == feed.Claim
-	othersKeys, changed := map[uint32]bool{}, map[int]*cursor{}
+	passedKeys, changed := map[uint32]bool{}, map[int]*cursor{}
+	named := map[feed.ID]bool{}
+	for _, p := range o.Entries {
+		named[p.ID] = true
+	}
 	for _, p := range all {
 		repeated := claims && p.Token == o.Token
 		idle := time.Duration(max(s.Result.Now-p.At, 0)) * time.Microsecond
 		wanted := p.ID.Compare(o.From) >= 0 && p.ID.Compare(o.To) <= 0 && (o.Holder == "" || p.Consumer == o.Holder) && idle >= o.MinIdle
-		if !repeated && (!wanted || claims && othersKeys[p.KeyHash]) {
-			if claims && p.Consumer != o.Consumer {
-				othersKeys[p.KeyHash] = true
+		wanted = wanted && (len(named) == 0 || named[p.ID])
+		if !wanted && !repeated || claims && passedKeys[p.KeyHash] {
+			if claims && p.Consumer != o.Holder {
+				passedKeys[p.KeyHash] = true
 			}
 			continue
 		}

@@ -155,6 +155,7 @@ func init() {
 	add("xack", -4, onGateway((*forwarder).xack), gatewaysOnly)
 	add("xpending", -3, onGateway((*forwarder).xpending), gatewaysOnly)
 	add("xautoclaim", -6, onGateway((*forwarder).xautoclaim), gatewaysOnly)
+	add("xclaim", -6, onGateway((*forwarder).xclaim), gatewaysOnly)
 	add(feed.QuestionCommand, 2, onNode((*local).answerQuestion), nodesOnly)
 	add(feed.OrderCommand, 2, onNode((*local).carryOutOrder), nodesOnly)
 

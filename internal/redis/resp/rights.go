@@ -68,7 +68,7 @@ var keyless = map[string][]string{
 	// These leave other users' keys out of their replies.
 	"scan": nil, "tutti.scan": nil,
 	// A node refuses these unless the user's prefixes cover the feed's.
-	"xgroup": nil, "xreadgroup": nil, "xack": nil, "xpending": nil, "xautoclaim": nil, "tutti.entries": nil, "tutti.consume": nil,
+	"xgroup": nil, "xreadgroup": nil, "xack": nil, "xpending": nil, "xautoclaim": nil, "xclaim": nil, "tutti.entries": nil, "tutti.consume": nil,
 }
 
 // permit returns why a user with prefixes may not make a call. The stream is the connection's, if it has one.

@@ -194,15 +194,12 @@ func (g *forwarder) xreadgroup(args command.Args) *wire.Error {
 
 // xack serves XACK key group id [id ...].
 func (g *forwarder) xack(args command.Args) *wire.Error {
-	ids := make([]feed.ID, len(args)-3)
-	for i, arg := range args[3:] {
-		var ok bool
-		if ids[i], ok = feed.ParseID(string(arg), 0); !ok {
-			return errStreamID
-		}
+	ids, err := parseIDs(args[3:])
+	if err != nil {
+		return err
 	}
 	count := 0
-	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
+	err = g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
 		count, err = group.Acknowledge(ctx, ids)
 		return err
 	})
@@ -318,16 +315,57 @@ func (g *forwarder) xautoclaim(args command.Args) *wire.Error {
 	}
 	return g.conn.writeDelivered(func(out *wire.Output) {
 		out.Array(3)
-		if out.Text(rest.String()); justIDs {
-			out.Array(len(entries))
-			for i := range entries {
-				out.Text(entries[i].ID.String())
-			}
-		} else {
-			writeFeedEntries(out, entries)
-		}
+		out.Text(rest.String())
+		writeClaimed(out, entries, justIDs)
 		out.Array(0) // An entry that has been trimmed is an error, and never dropped.
 	})
+}
+
+// xclaim serves XCLAIM key group consumer min-idle id [id ...] [JUSTID].
+func (g *forwarder) xclaim(args command.Args) *wire.Error {
+	named, justIDs := args[5:], len(args) > 6 && wire.Is(args[len(args)-1], "justid")
+	if justIDs {
+		named = named[:len(named)-1]
+	}
+	ids, idErr := parseIDs(named[:min(len(named), feed.MaxCount)])
+	minIdle, timeErr := parseMilliseconds(args[4])
+	if err := cmp.Or(timeErr, idErr); err != nil {
+		return err
+	}
+	if !isGroupName(args[3]) {
+		return errFeedName
+	}
+	var entries []feed.Entry
+	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
+		entries, _, err = group.Claim(ctx, string(args[3]), feed.Selection{To: feed.LastID, Count: len(ids), MinIdle: minIdle}, ids...)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return g.conn.writeDelivered(func(out *wire.Output) { writeClaimed(out, entries, justIDs) })
+}
+
+func writeClaimed(out *wire.Output, entries []feed.Entry, justIDs bool) {
+	if !justIDs {
+		writeFeedEntries(out, entries)
+		return
+	}
+	out.Array(len(entries))
+	for i := range entries {
+		out.Text(entries[i].ID.String())
+	}
+}
+
+func parseIDs(args command.Args) ([]feed.ID, *wire.Error) {
+	ids := make([]feed.ID, len(args))
+	for i, arg := range args {
+		var ok bool
+		if ids[i], ok = feed.ParseID(string(arg), 0); !ok {
+			return nil, errStreamID
+		}
+	}
+	return ids, nil
 }
 
 func parseCount(arg []byte) (int, *wire.Error) {

@@ -25,7 +25,7 @@ import (
 type options struct {
 	tutti, devArgs, dir, relay string
 	clients, rates, layout     string
-	parts                      string
+	parts, feed                string
 	gateway, addr, trace       string
 	sellers, listen            string
 	sellOut                    bool
@@ -56,6 +56,7 @@ func main() {
 	flag.Var(&o.serverCores, "server-cpus", "cores for the nodes and the gateway, such as 0-15")
 	flag.Var(&o.loadCores, "load-cpus", "cores for the shop")
 	flag.BoolVar(&o.watch, "watch", true, "have a seat map follow the sale")
+	flag.StringVar(&o.feed, "feed", "", "have a feed record the sale's `seats or all` its keys, and one consumer read that")
 	flag.BoolVar(&o.sellOut, "sell-out", true, "have the hottest show sell out at about half time")
 	flag.BoolVar(&o.turnAway, "turn-away", false, "have a fan leave if her hold is not applied, as in an overload, and try every rate")
 	flag.BoolVar(&o.asJSON, "json", false, "print each result as a line of JSON")
@@ -156,6 +157,12 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, a
 			return r, err
 		}
 	}
+	var recorded *feedCopy
+	if o.feed != "" {
+		if recorded, err = o.startFeed(ctx, c, s.name); err != nil {
+			return r, err
+		}
+	}
 
 	selling, closeDoors := context.WithTimeout(ctx, o.length+grace)
 	defer closeDoors()
@@ -193,6 +200,9 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, a
 	sleep(ctx, wait)
 	s.allowForSkew()
 	present, err := s.audit(ctx, office)
+	if err == nil && recorded != nil {
+		err = recorded.finish(ctx, present, &r)
+	}
 	if err != nil || !o.watch {
 		return r, err
 	}

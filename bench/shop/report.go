@@ -35,6 +35,8 @@ type report struct {
 	RefusalP99       float64 `json:"refusal_p99"`
 	FollowUpP99      float64 `json:"follow_up_p99"`
 	MapAgeP99        float64 `json:"map_age_p99"`
+	FeedAgeP99       float64 `json:"feed_age_p99,omitempty"`
+	FeedEntries      int     `json:"feed_entries,omitempty"`
 	GeneratorLagP99  float64 `json:"generator_lag_p99"`
 	// MicrosPerRequest is the CPU time of the nodes and the gateway, for each hold, payment and release that was answered.
 	MicrosPerRequest int            `json:"cpu_us_per_request"`
@@ -119,6 +121,9 @@ func (r report) String() string {
 		r.Client, r.Offered, r.Won, r.Sold, r.HoldP50, r.HoldP99, r.HoldMax, r.BeforeSellOutP99, r.AfterSellOutP99, r.FollowUpP99, r.MapAgeP99, r.GeneratorLagP99, r.MicrosPerRequest)
 	if r.TurnedAwayP99 > 0 {
 		line += fmt.Sprintf("; %d/s turned away, p50 %.1f p99 %.0f", r.TurnedAway, r.TurnedAwayP50, r.TurnedAwayP99)
+	}
+	if r.FeedEntries > 0 {
+		line += fmt.Sprintf("; feed %.0f of %d entries", r.FeedAgeP99, r.FeedEntries)
 	}
 	failed := 0
 	for _, n := range r.Errors {

@@ -23,7 +23,7 @@ var watchBugs = []mutant{
 	{"snapshot-shows-ended", "a snapshot has keys that have ended and are not swept yet",
 		[]edit{{"protocol/watch", "s.keys.Present(e) && !offer(dated(shown, s.takenAt)) {", "e.Form() < table.Unseen && !table.IsHorizon(e.Key) && !offer(dated(shown, s.takenAt)) {"}}},
 	{"watched-expiry-waits", "a watched ensemble is as slow to end holds as any other",
-		[]edit{{"protocol/ensemble", "x.promptUntil || l.feed.Wanted()", "x.promptUntil"}}},
+		[]edit{{"protocol/ensemble", "x.promptUntil && !l.feed.Wanted()", "x.promptUntil"}}},
 	{"watched-short-hold-waits", "a watched hold is not looked at before the leader's next ordinary tick",
 		[]edit{{"protocol/ensemble", "func (p *Peer) nextWatchedSweep() mono.Time { if p.lead == nil ||", "func (p *Peer) nextWatchedSweep() mono.Time { if true ||"}}},
 	{"watch-position-stands-still", "a position leaves out the writes of keys that are not watched",

@@ -371,7 +371,7 @@ func TestAStepThatWaitsIsAnsweredAsSoonAsItsTurnHasComeOrItsTimeIsUp(t *testing.
 		}
 		first, step, u := wait(1)
 		_, _, second := wait(2)
-		s.pass(basket.LongestWait / 4)
+		s.pass(basket.FirstWait / 4)
 		s.require(!u.over && !second.over, "a step is answered while the key is marked")
 		holder(2)
 		s.require(u.over && !second.over, "the apply does not give the key to the first alone")
@@ -380,7 +380,7 @@ func TestAStepThatWaitsIsAnsweredAsSoonAsItsTurnHasComeOrItsTimeIsUp(t *testing.
 		s.require(second.over, "the second waits although the first has left")
 
 		_, _, third := wait(3)
-		s.require(s.within(2*basket.LongestWait, func() bool { return third.over }), "a step is kept for ever")
+		s.require(s.within(2*basket.FirstWait, func() bool { return third.over }), "a step is kept for ever")
 	})
 }
 

@@ -137,19 +137,21 @@ type Ballot struct {
 	Credit int
 	// RequestKey is for feeds. Only the prepare of a request that saves its reply has it.
 	RequestKey []byte
+	// Wait is for how long the leader may keep a step that Waits.
+	Wait time.Duration
 }
 
 // Append encodes b.
 func (b *Ballot) Append(to []byte) []byte {
 	to = b.Terms.append(b.Part.Append(to))
 	to = appendNumbers(codec.AppendUint(codec.AppendUint(codec.AppendInt(codec.AppendUint(to, b.Room), b.Age), b.Queuing), b.Rank), b.Slots)
-	return codec.AppendBytes(codec.AppendUint(to, b.Credit), b.RequestKey)
+	return codec.AppendUint(codec.AppendBytes(codec.AppendUint(to, b.Credit), b.RequestKey), uint64(b.Wait))
 }
 
 // ReadBallot decodes what Ballot.Append wrote.
 func ReadBallot(r *codec.Reader) Ballot {
 	b := Ballot{ReadPart(r), readTerms(r), r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint(), readNumbers(r),
-		r.UintUpTo(MaxClauses * MaxReserve), r.Bytes()}
+		r.UintUpTo(MaxClauses * MaxReserve), r.Bytes(), time.Duration(r.UintUpTo(int(LongestWait)))}
 	r.Require(len(b.Slots) <= MaxSlots && !slices.ContainsFunc(b.Slots, func(s uint64) bool { return s >= slot.Count }))
 	return b
 }

@@ -13,11 +13,24 @@ import (
 // clock, and only so many can be ahead of it. It prepares when every slot has said that it would succeed there. Only one
 // of those ahead can still spoil that, so the first always gets through, however long a write takes.
 //
-// It waits at the leaders, which answer as soon as its turn has come or a clause fails, or else after LongestWait. It then
+// It waits at the leaders, which answer as soon as its turn has come or a clause fails, or else after a while. It then
 // takes a new ticket, so that the request's key is not locked for long against whoever needs that, and waits again.
 
-// LongestWait is for how long a leader keeps a step that Waits.
-const LongestWait = 30 * time.Millisecond
+// A leader keeps a step that Waits for at least FirstWait. Each later wait is as long as all before it, up to LongestWait.
+// Otherwise a crowd that had waited long would take all the processors with asking again, and so wait longer still.
+const FirstWait, LongestWait = 30 * time.Millisecond, 240 * time.Millisecond
+
+// LongestLine is how many takers may have places at one pool. The others are Stalled, and come again after such a wait.
+const LongestLine = 512
+
+// nextWait ends no later than the request would stop waiting.
+func (c *Coordinator) nextWait() time.Duration {
+	return max(min(c.now-c.since, LongestWait, c.lastChance()-c.now), FirstWait)
+}
+
+// lastChance is when the request stops waiting. In a long queue, the next is always one whose time is nearly up.
+// If that ran out half-way, it would leave its marks for the cluster to settle.
+func (c *Coordinator) lastChance() time.Duration { return c.timeout - c.timeout/8 }
 
 // Queuing is what a step that has clauses does about its request's place in the slot's queue.
 type Queuing uint8
@@ -74,6 +87,10 @@ type standing struct {
 
 func (p *part) isHeldUp() bool { return p.tried && (p.vote.Busy || p.vote.Turn.Ahead > 0) }
 
+func (p *part) isCrowdedOut() bool {
+	return p.tried && p.vote.Turn.Stalled && p.vote.Turn.Ahead >= LongestLine/2
+}
+
 func (c *Coordinator) isHeldUp() bool {
 	return c.anyPart((*part).isHeldUp)
 }
@@ -120,9 +137,10 @@ func (c *Coordinator) waitToPrepare() {
 		i := slices.IndexFunc(c.parts, func(p part) bool { return p.isHeldUp() })
 		c.leavePlaces()
 		c.prepare(i, i+1, c.pause())
-	case c.now+c.pause() >= c.timeout-c.timeout/8:
-		// In a long queue, the next is always one whose time is nearly up. If that ran out half-way, it would leave its marks for the cluster to settle.
+	case c.now+c.pause() >= c.lastChance():
 		c.giveUp()
+	case c.anyPart((*part).isCrowdedOut):
+		c.newAttempt(around(c.nextWait()*2/3, c.random()), c.mustAsk)
 	case c.isStalled():
 		c.newAttempt(c.pause(), c.mustAsk)
 	case c.hasWaited:
@@ -189,18 +207,25 @@ func (c *Coordinator) renewed(committing bool) {
 // Pause returns how long to wait before trying again, for a request that marks have held up for so long. Without
 // the random number, a crowd that came together would keep asking together, and leave the key idle in between.
 func Pause(waited time.Duration, random uint64) time.Duration {
-	usual := min(max(waited/3, 400*time.Microsecond), 30*time.Millisecond)
+	return around(min(max(waited/3, 400*time.Microsecond), 30*time.Millisecond), random)
+}
+
+func around(usual time.Duration, random uint64) time.Duration {
 	return usual/2 + time.Duration(random%uint64(usual))
+}
+
+func (c *Coordinator) random() uint64 {
+	return c.decision.Request() * (c.numbered + uint64(c.setbacks) + 1)
 }
 
 // pause is for a request that cannot wait at a leader.
 func (c *Coordinator) pause() time.Duration {
-	return Pause(c.now-c.since, c.decision.Request()*(c.numbered+uint64(c.setbacks)+1))
+	return Pause(c.now-c.since, c.random())
 }
 
 // pauseUnlessKept follows a round that was to wait. A leader that has no room for that answers at once.
 func (c *Coordinator) pauseUnlessKept() time.Duration {
-	if c.now-c.askedAt >= LongestWait/2 {
+	if c.now-c.askedAt >= FirstWait/2 {
 		return 0
 	}
 	return c.pause()

@@ -19,8 +19,9 @@ import (
 // are swept as they expire, which costs no more writes than the reads would have made.
 const (
 	promptFor = time.Minute
-	// longestSweepDelay bounds how long takers put a prompt sweep off, since an expiry must wake a subscriber within 100 ms.
-	longestSweepDelay = 40 * time.Millisecond
+	// While takers wait, a sweep is prompt only for a subscriber's sake. The leader looks for such a key every so often,
+	// since an expiry must wake a subscriber within 100 ms. It gives up, and sweeps, after mostLookedAt others.
+	lookEvery, mostLookedAt = 40 * time.Millisecond, 4096
 
 	// The work of sweeping is counted in keys deleted. One call of kv.Table.Expired costs searchWork.
 	searchWork = 8
@@ -59,6 +60,8 @@ type sweeping struct {
 	cursor int
 	// promptUntil is how long expired keys are swept without delay.
 	promptUntil mono.Time
+	// lookAt is when the leader next looks for a due key that has a subscriber.
+	lookAt mono.Time
 	// passingAdvanceAt is when a sweep in a watched ensemble last advanced the horizon without need.
 	passingAdvanceAt mono.Time
 	// lastSweeps holds the seqs of the latest sweeps, oldest first.
@@ -93,22 +96,49 @@ func (x *expiring) noteCommit(committed table.Seq) {
 	x.uncommittedHorizons = slices.Delete(x.uncommittedHorizons, 0, done)
 }
 
-// sweepDelay is from half a second to one and a half. It differs between ensembles, or after a
-// rush of holds they would all sweep in the same moment, again and again.
-func (x *expiring) sweepDelay() time.Duration {
+// nextSweep returns when one is due.
+func (x *expiring) nextSweep() mono.Time {
 	l := x.lead
-	p := l.peer
-	if p.env.Now < x.promptUntil || l.feed.Wanted() {
-		if q := l.marks.queueOrNil(); q.HasTakers() {
-			return min(q.BurstGap(), longestSweepDelay)
-		}
-		return 0
+	due := x.firstDue()
+	switch {
+	case due == mono.Never:
+	case l.marks.queueOrNil().HasTakers():
+		due = min(max(due.Add(lookEvery), x.lookAt), x.bulkSweepAfter(due))
+	case l.peer.env.Now >= x.promptUntil && !l.feed.Wanted():
+		due = x.bulkSweepAfter(due)
 	}
-	return time.Duration(500_000+uint32(p.id)*0x9e3779b9>>12) * time.Microsecond
+	return max(due, l.peer.env.Now)
 }
 
-// nextSweep returns when a sweep is due.
-func (x *expiring) nextSweep() mono.Time {
+// bulkSweepAfter adds from half a second to one and a half. That differs between ensembles, or after a
+// rush of holds they would all sweep in the same moment, again and again.
+func (x *expiring) bulkSweepAfter(due mono.Time) mono.Time {
+	return due.Add(time.Duration(500_000+uint32(x.lead.peer.id)*0x9e3779b9>>12) * time.Microsecond)
+}
+
+// yieldsToTakers reports whether a sweep that is due can wait after all. It would give units back in the middle of a round (kv/soldout.go).
+func (x *expiring) yieldsToTakers() bool {
+	l := x.lead
+	p := l.peer
+	if !l.marks.queueOrNil().HasTakers() || x.cursor != 0 || p.env.Now >= x.bulkSweepAfter(x.firstDue()) {
+		return false
+	}
+	x.lookAt = p.env.Now.Add(lookEvery)
+	if !l.feed.Wanted() {
+		return true
+	}
+	basis, looked := l.basis(p.env.Instant), 0
+	for e := range p.Keys.Due(basis.EndsUpTo()) {
+		if looked++; looked > mostLookedAt || !x.horizon.Ends(e) && l.feed.HearsOfEnd(e) {
+			x.lookAt = 0
+			return false
+		}
+	}
+	return true
+}
+
+// firstDue returns when the first key is, unless no sweep is possible for now.
+func (x *expiring) firstDue() mono.Time {
 	l := x.lead
 	p, env := l.peer, l.peer.env
 	if l.handover.heir != 0 || x.nextExpiry == table.NoExpiry || !p.serving(env.Now) {
@@ -125,7 +155,7 @@ func (x *expiring) nextSweep() mono.Time {
 	if now.Wall != 0 {
 		wait = min(wait, int64(x.nextExpiry.Wall-now.Wall))
 	}
-	return env.Now.Add(max(time.Duration(max(wait, -minute))*time.Microsecond+x.sweepDelay(), 0))
+	return env.Now.Add(time.Duration(max(wait, -minute)) * time.Microsecond)
 }
 
 func (x *expiring) tick() mono.Time {
@@ -166,7 +196,7 @@ func (x *expiring) sweep(allowed int) (work int) {
 	l := x.lead
 	p, env := l.peer, l.peer.env
 	basis := l.basis(env.Instant)
-	if x.standstill.Holds(basis.Now) {
+	if x.standstill.Holds(basis.Now) || x.yieldsToTakers() {
 		return 0
 	}
 	// Clients can tell that the keys in ending are deleted. Those in ended are absent already.

@@ -2,11 +2,11 @@ package ensemble
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
+	"time"
 
+	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -19,11 +19,14 @@ type waitingRoom struct {
 	byConnection map[uint32]*line
 	// woken is set if any line is.
 	woken bool
+	steps keptSteps
 	// departures is the queue's, when the steps were last woken for those.
 	departures uint64
-	// bursts counts those in which releases have been let through (kv/soldout.go). The next is due at burstAt, unless that is zero.
-	bursts  uint64
-	burstAt mono.Time
+	// bursts counts those in which releases have been let through (kv/soldout.go). Some wait for the next unless burstAt is zero.
+	// That is when the first of them is about to run out of time, and burstAfter is the horizon that it found.
+	bursts     uint64
+	burstAt    mono.Time
+	burstAfter *table.Horizon
 }
 
 // A line is one connection's requests, of which the first has met a mark.
@@ -32,30 +35,16 @@ type line struct {
 	// obstacle is the key that has the mark, or nil if the request waits for all that were there when it came.
 	obstacle []byte
 	woken    bool
-	// If the request is a coordinator's step, wait is what that waits for and rank is not zero.
-	wait kv.Wait
-	rank uint64
 }
 
-// standAt notes what has held up the last run of its first request.
-func (ln *line) standAt(tx *kv.Txn) {
-	if ln.obstacle, ln.rank = tx.Obstacle(), 0; tx.Awaits() {
-		ln.wait, ln.rank = tx.Wait()
-	}
-}
+func (r *waitingRoom) isEmpty() bool { return len(r.lines) == 0 && len(r.steps.crowds) == 0 }
 
-func (r *waitingRoom) isEmpty() bool { return len(r.lines) == 0 }
-
-// due returns when the lines need a tick. Steps are woken by what they wait for, and others also by time.
+// due returns when the room needs a tick. Steps are woken by what they wait for, and others also by time.
 func (r *waitingRoom) due(now mono.Time) mono.Time {
-	due := mono.Never
-	for _, ln := range r.lines {
-		if ln.rank == 0 {
-			return now
-		}
-		due = min(due, ln.waiters[0].keptUntil)
+	if len(r.lines) > 0 {
+		return now
 	}
-	return due
+	return r.steps.due()
 }
 
 // holdsBack reports whether a connection has a line.
@@ -87,52 +76,65 @@ func (l *leadership) marksBlock(w *waiter, tx *kv.Txn) bool {
 		m.wakeAll()
 	}
 	if !w.inLine {
-		w.cameAt, w.keptUntil = m.lead.peer.Mark.Seq, l.peer.env.Now.Add(basket.LongestWait)
+		w.cameAt, w.keptUntil = m.lead.peer.Mark.Seq, l.peer.env.Now.Add(tx.Awaits())
 	}
-	if tx.Awaits() {
+	if tx.Awaits() > 0 {
 		return w.Pass.Waits && l.peer.env.Now < w.keptUntil
 	}
 	return tx.Blocked() || tx.PassedMark() != 0 && tx.PassedMark() <= w.cameAt && m.hidesBy(w.cameAt) || tx.ReadsEverything() && m.hidesBy(w.cameAt)
 }
 
-// hold refuses a request that is blocked, or starts a line with it. It reports false if that is first in a line already.
+// hold keeps a request that is blocked, or refuses it. It reports false if that is first in a line already.
 func (m *markedKeys) hold(w waiter, tx *kv.Txn) bool {
-	switch {
-	case w.inLine:
-		m.byConnection[w.Pass.Connection].standAt(tx)
-	case w.Pass.Waits && m.lead.peer.env.Waiting < maxWaiting/2: // The rest is for requests that can end, and may free the keys.
+	wasWaiting, ln := w.inLine, m.byConnection[w.Pass.Connection]
+	switch w.inLine = true; {
+	case !wasWaiting && (!w.Pass.Waits || m.lead.peer.env.Waiting >= maxWaiting/2): // The rest is for requests that can end, and may free the keys.
+		m.lead.peer.finish(w, kv.Undecided, 0)
+	case tx.Awaits() > 0:
+		wait, place := tx.Wait()
+		m.steps.keep(&keptStep{w, place}, wait)
+	case wasWaiting:
+		invariant.Check(ln != nil, "a step that has been kept is never blocked")
+		ln.obstacle = tx.Obstacle()
+		return false
+	default:
 		if m.byConnection == nil {
 			m.byConnection = map[uint32]*line{}
 		}
-		ln := &line{waiters: []waiter{w}}
-		ln.standAt(tx)
-		ln.waiters[0].inLine = true
+		ln = &line{waiters: []waiter{w}, obstacle: tx.Obstacle()}
 		m.lines, m.byConnection[w.Pass.Connection] = append(m.lines, ln), ln
-	default:
-		m.lead.peer.finish(w, kv.Undecided, 0)
 	}
-	return !w.inLine
+	return true
 }
 
 // mostCompared bounds the work of finding the lines that a write may have freed. Beyond it, they wait for a tick.
 const mostCompared = 16 << 10
 
 func (r *waitingRoom) noteChanges(changes []table.Entry) {
-	if len(r.lines)*len(changes) > mostCompared {
+	if (len(r.lines)+len(r.steps.crowds))*len(changes) > mostCompared {
 		return
 	}
+	r.steps.noteChanges(changes)
 	for _, ln := range r.lines {
-		if ln.obstacle == nil || slices.ContainsFunc(changes, func(e table.Entry) bool { return bytes.Equal(e.Key, ln.obstacle) }) {
+		if mayFree(changes, ln.obstacle) {
 			ln.woken, r.woken = true, true
 		}
 	}
 }
 
+func mayFree(changes []table.Entry, obstacle []byte) bool {
+	return len(obstacle) == 0 || slices.ContainsFunc(changes, func(e table.Entry) bool { return bytes.Equal(e.Key, obstacle) })
+}
+
 func (r *waitingRoom) wakeAll() {
+	r.steps.wakeAll()
 	for _, ln := range r.lines {
 		ln.woken, r.woken = true, true
 	}
 }
+
+// longestPutOff ends the wait of a release whose own marks, in another slot, are in the way of the takers.
+const longestPutOff = 300 * time.Millisecond
 
 // putsOff reports whether a request whose run Refills must wait for a burst. None does so twice, or by asking again and again.
 func (m *markedKeys) putsOff(w *waiter) bool {
@@ -141,7 +143,10 @@ func (m *markedKeys) putsOff(w *waiter) bool {
 		return w.burst > m.bursts
 	case w.Pass.Waits:
 		w.cameAt, w.burst = m.lead.peer.Mark.Seq, m.bursts+1
-		m.burstAt = min(cmp.Or(m.burstAt, now.Add(m.queue.BurstGap())), now.Add(w.deadline().Sub(now)/2))
+		if m.burstAt == 0 {
+			m.burstAt, m.burstAfter = now.Add(longestPutOff), m.lead.expiry.horizon
+		}
+		m.burstAt = min(m.burstAt, now.Add(w.deadline().Sub(now)*3/4))
 		return true
 	}
 	return w.Pass.Place == 0
@@ -150,7 +155,15 @@ func (m *markedKeys) putsOff(w *waiter) bool {
 // resume starts the requests that may no longer have to wait.
 func (m *markedKeys) resume() {
 	m.resumeLines()
-	if m.burstAt != 0 && (!m.queue.HasTakers() || m.lead.peer.env.Now >= m.burstAt) {
+	// A step that is answered may leave its place, and so give another its turn.
+	for again := true; again; again = m.departures != m.queue.Departures {
+		if m.departures != m.queue.Departures {
+			m.departures = m.queue.Departures
+			m.steps.wakeAll()
+		}
+		m.steps.resume(m.lead.peer)
+	}
+	if m.burstAt != 0 && (!m.queue.HasTakers() || m.lead.expiry.horizon != m.burstAfter || m.lead.peer.env.Now >= m.burstAt) {
 		m.bursts, m.burstAt = m.bursts+1, 0
 		m.wakeAll()
 		m.resumeLines()
@@ -159,19 +172,12 @@ func (m *markedKeys) resume() {
 
 func (m *markedKeys) resumeLines() {
 	p := m.lead.peer
-	departed := m.departures != m.queue.Departures
-	if !m.woken && !departed {
+	if !m.woken {
 		return
 	}
-	m.woken, m.departures = false, m.queue.Departures
-	// A crowd at one pool is woken by each of its changes, and only the first few need to run.
-	kept := map[kv.Wait]uint64{}
+	m.woken = false
 	until := p.env.Clock().Add(unparkTime)
 	for _, ln := range m.lines {
-		if ln.rank != 0 {
-			first, isBehind := kept[ln.wait]
-			ln.woken = (ln.woken || departed) && !(isBehind && first < ln.rank && p.env.Now < ln.waiters[0].keptUntil)
-		}
 		ln.woken = ln.woken && ln.waiters[0].burst <= m.bursts
 		for ; ln.woken && len(ln.waiters) > 0; ln.waiters = ln.waiters[1:] {
 			w := ln.waiters[0]
@@ -182,9 +188,6 @@ func (m *markedKeys) resumeLines() {
 				}
 				p.finish(w, kv.Undecided, 0)
 			} else if !p.start(w) {
-				if ln.rank != 0 {
-					kept[ln.wait] = ln.rank
-				}
 				break
 			}
 			if ln.waiters[0] = (waiter{}); len(ln.waiters) == 1 {
@@ -204,6 +207,9 @@ func (m *markedKeys) dismiss() {
 	}
 	m.queue.Dismiss()
 	m.lead.tickets.Dismiss()
+	for s := range m.steps.all {
+		m.lead.peer.abandon(s.waiter)
+	}
 	for _, ln := range m.lines {
 		for _, w := range ln.waiters {
 			m.lead.peer.abandon(w)

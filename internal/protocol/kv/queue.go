@@ -107,6 +107,10 @@ type order struct {
 	waiterID
 }
 
+func (o order) compare(other order) int {
+	return cmp.Or(cmp.Compare(o.rank, other.rank), cmp.Compare(o.id, other.id), cmp.Compare(o.slot, other.slot))
+}
+
 const noRank = math.MaxUint64
 
 // RankAfter returns the rank of a request that is to wait behind another.
@@ -139,9 +143,7 @@ type line struct {
 func (l *line) of(shunned use) []*waiter { return l.shunning[bits.TrailingZeros8(uint8(shunned))] }
 
 func search(places []*waiter, o order) int {
-	at, _ := slices.BinarySearchFunc(places, o, func(p *waiter, o order) int {
-		return cmp.Or(cmp.Compare(p.rank, o.rank), cmp.Compare(p.id, o.id), cmp.Compare(p.slot, o.slot))
-	})
+	at, _ := slices.BinarySearchFunc(places, o, func(p *waiter, o order) int { return p.compare(o) })
 	return at
 }
 

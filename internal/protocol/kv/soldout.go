@@ -1,8 +1,9 @@
 package kv
 
 import (
-	"time"
+	"slices"
 
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
 
@@ -12,12 +13,10 @@ import (
 //
 //   - A taker goes by the time at which it began to wait, and a change that shows no sums by the horizon. So claims end only when
 //     the turn comes of a taker for whom they are due, or somebody else looks.
-//   - The leader puts off its sweeps, and the requests that would delete one of the pool's claims, for at most BurstGap.
-
-// BurstGap is about twice as long as it takes for a release to be applied, and then the take of its units.
-func (q *Queue) BurstGap() time.Duration {
-	return min(max(16*q.SyncTime, 30*time.Millisecond), 150*time.Millisecond)
-}
+//   - The leader puts off the requests that would delete one of the pool's claims, until no taker waits or claims have ended anyway.
+//   - It puts off its sweeps too, unless a subscriber is to hear of a key that is due.
+//
+// So it is the takers' progress that ends a round, however long a commit takes, and not a timer.
 
 // HasTakers reports whether any request waits for the last units of a pool.
 func (q *Queue) HasTakers() bool { return q != nil && q.takers > 0 }
@@ -39,3 +38,12 @@ func (q *Queue) noteFree(tx *Txn, pool []byte) {
 
 // Refills reports whether the run would give units back to a pool at which takers wait.
 func (tx *Txn) Refills() bool { return tx.refills && !tx.blocked && len(tx.changes) > 0 }
+
+// isCrowdedOut reports whether a step would be one more taker in a line that is full. Those in line renew their places
+// in all their slots, and if there were thousands, that would leave no time for the few who can get units.
+func (q *Queue) isCrowdedOut(tx *Txn, needs []need) bool {
+	return tx.isStep && q.takers >= basket.LongestLine && q.places[tx.step.waiterID] == nil && slices.ContainsFunc(needs, func(n need) bool {
+		l := q.lineAt(n.key)
+		return n.shuns&depleting != 0 && l != nil && len(l.of(depleting)) >= basket.LongestLine
+	})
+}

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"time"
+
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -17,8 +19,8 @@ type queuing struct {
 	step     order
 	obstacle []byte
 	needs    []need
-	// awaits is set if the step would rather be kept than answered.
-	awaits bool
+	// awaits is for how long the step would rather be kept than answered.
+	awaits time.Duration
 	// refills is for Refills.
 	refills bool
 	// behindAt is the first key at which another is ahead of the step.
@@ -191,32 +193,39 @@ func (t Turn) ShowNothing() {
 // Stay takes or keeps a place for the needs that have been told. Without a rank, it gets the next one here.
 func (t Turn) Stay() { t.errand = stays }
 
-// Await asks the leader to keep a step that Stays, and to run it again when it may get further.
-func (t Turn) Await() {
-	if t.awaits = true; t.obstacle == nil {
+// Await asks the leader to keep a step that Stays for at most so long, and to run it again when it may get further.
+func (t Turn) Await(most time.Duration) {
+	if t.awaits = most; t.obstacle == nil {
 		t.obstacle = t.behindAt
 	}
 }
 
-// A Wait is what a step waits for. While one is kept, so are all of a later rank that wait for the same.
+// A Wait is what a step waits for. While one is kept, so are all of a later Place that wait for the same.
 type Wait struct {
-	key         string
+	// Key is empty if it is not known.
+	Key         string
 	does, shuns use
 	amount      int64
 }
 
-// Awaits reports whether the run has called Turn.Await.
-func (tx *queuing) Awaits() bool { return tx.awaits }
+// Awaits returns what the run has given Turn.Await, or zero.
+func (tx *queuing) Awaits() time.Duration { return tx.awaits }
 
-// Wait returns that of a run which Awaits, and its rank.
-func (tx *queuing) Wait() (_ Wait, rank uint64) {
-	w := Wait{key: string(tx.obstacle)}
+// A Place is where a step stands among those that wait.
+type Place struct{ order }
+
+// Compare is negative if p comes first.
+func (p Place) Compare(q Place) int { return p.compare(q.order) }
+
+// Wait returns that of a run which Awaits, and its Place.
+func (tx *queuing) Wait() (Wait, Place) {
+	w := Wait{Key: string(tx.obstacle)}
 	for _, n := range tx.needs {
-		if string(n.key) == w.key {
+		if string(n.key) == w.Key {
 			w.does, w.shuns, w.amount = w.does|n.does, w.shuns|n.shuns, max(w.amount, n.amount)
 		}
 	}
-	return w, tx.step.rank
+	return w, Place{tx.step}
 }
 
 // Leave is for a step that does nothing else.

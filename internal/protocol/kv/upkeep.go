@@ -90,7 +90,7 @@ func (q *Queue) idleReaderIsAhead(grace time.Duration) bool {
 // stalls reports whether a transaction's request may have no place for now.
 func (q *Queue) stalls(tx *Txn, needs []need) bool {
 	isStuck := func(n need) bool { return q.stuck[string(n.key)]&n.shuns != 0 }
-	return q != nil && (tx.Pass.OnlyReads && q.readersRest || len(q.stuck) > 0 && slices.ContainsFunc(needs, isStuck))
+	return q != nil && (tx.Pass.OnlyReads && q.readersRest || len(q.stuck) > 0 && slices.ContainsFunc(needs, isStuck) || q.isCrowdedOut(tx, needs))
 }
 
 func (q *Queue) renew(tx *Txn, w waiterID) {

@@ -1,6 +1,8 @@
 package participant
 
 import (
+	"time"
+
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -15,13 +17,14 @@ import (
 type ballot struct {
 	kv.Turn
 	queuing basket.Queuing
+	mayWait time.Duration
 	clauses []basket.Clause
 	// toldNeeds is set once the Turn has those of the clauses.
 	toldNeeds bool
 }
 
 func newBallot(tx *kv.Txn, p *basket.Ballot, clauses []basket.Clause) ballot {
-	return ballot{Turn: tx.TurnOf(p.Request(), p.Slot, p.Rank), queuing: p.Queuing, clauses: clauses}
+	return ballot{Turn: tx.TurnOf(p.Request(), p.Slot, p.Rank), queuing: p.Queuing, mayWait: p.Wait, clauses: clauses}
 }
 
 // Check votes as Prepare would, as far as that can be told without marking anything. It is Busy only for marks and locks, though.
@@ -146,7 +149,7 @@ func (b *ballot) wait(v basket.Vote) basket.Vote {
 // await follows wait, and has the leader keep a step that is held up.
 func (b *ballot) await(at basket.Turn) {
 	if b.queuing == basket.Stay && !at.Stalled && (b.Blocked() || at.Ahead > 0) {
-		b.Await()
+		b.Await(b.mayWait)
 	}
 }
 

@@ -1,5 +1,7 @@
 package table
 
+import "iter"
+
 // NextExpiry returns times before which no key is due. While a clock has any timer, keys that are
 // gone may hold its time back until Expired has next come to its end.
 func (t *Table) NextExpiry() Times {
@@ -52,4 +54,22 @@ func (t *Table) Expired(now Times, cursor int, visit func(Entry)) (next int) {
 		t.soonest = Earliest(t.soonest, pages[i].soonest)
 	}
 	return 0
+}
+
+// Due yields the entries that are due by now. Unlike Expired it changes nothing, and so may read the same pages in vain each time.
+func (t *Table) Due(now Times) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		pages := t.directory.pages()
+		for i := range pages {
+			p := &pages[i]
+			if !now.Reaches(p.soonest) {
+				continue
+			}
+			for slot := range p.visit(p.slots, timedFlag) {
+				if now.Reaches(p.timer(slot).Due()) && !yield(p.entry(slot)) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -44,7 +44,7 @@ type Feed struct {
 	now    table.Times
 	sums   summing
 
-	// audience belongs to the hub. That takes topicsMu to add or remove a topic, for the sake of Watches.
+	// audience belongs to the hub. That takes topicsMu to add or remove a topic or a wait, for the sake of Watches and HearsOfEnd.
 	audience
 	topicsMu sync.Mutex
 }
@@ -105,6 +105,16 @@ func (f *Feed) Watches(key []byte) (watched bool) {
 	defer f.topicsMu.Unlock()
 	topicsOf(&f.audience, key, func(*topic) { watched = true })
 	return watched
+}
+
+// HearsOfEnd reports whether anybody is to be told when an entry's timer runs out.
+func (f *Feed) HearsOfEnd(e table.Entry) bool {
+	if pool := table.ReadClaim(e).Pool; pool != nil && f.Watches(pool) || f.Watches(e.Key) {
+		return true
+	}
+	f.topicsMu.Lock()
+	defer f.topicsMu.Unlock()
+	return f.waits[string(e.Key)] != nil
 }
 
 // Settles implements kv.Audience.

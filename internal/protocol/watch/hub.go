@@ -423,26 +423,30 @@ func (f *Feed) removeWatch(q *Query) {
 	f.lengths = slices.DeleteFunc(f.lengths, func(length int) bool { return length == len(q.prefix) })
 }
 
-func (a *audience) addWait(q *Query) {
-	if a.waits == nil {
-		a.waits = make(map[string]map[*Query]struct{})
+func (f *Feed) addWait(q *Query) {
+	f.topicsMu.Lock()
+	defer f.topicsMu.Unlock()
+	if f.waits == nil {
+		f.waits = make(map[string]map[*Query]struct{})
 	}
 	for _, seen := range q.seen {
-		if a.waits[seen.Key] == nil {
-			a.waits[seen.Key] = make(map[*Query]struct{})
+		if f.waits[seen.Key] == nil {
+			f.waits[seen.Key] = make(map[*Query]struct{})
 		}
-		a.waits[seen.Key][q] = struct{}{}
+		f.waits[seen.Key][q] = struct{}{}
 	}
 }
 
-func (a *audience) removeWait(q *Query) {
+func (f *Feed) removeWait(q *Query) {
+	f.topicsMu.Lock()
+	defer f.topicsMu.Unlock()
 	for _, seen := range q.seen {
-		delete(a.waits[seen.Key], q)
-		if len(a.waits[seen.Key]) == 0 {
-			delete(a.waits, seen.Key)
+		delete(f.waits[seen.Key], q)
+		if len(f.waits[seen.Key]) == 0 {
+			delete(f.waits, seen.Key)
 		}
 	}
-	if len(a.waits) == 0 {
-		a.waits = nil // A map never shrinks.
+	if len(f.waits) == 0 {
+		f.waits = nil // A map never shrinks.
 	}
 }

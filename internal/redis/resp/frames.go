@@ -44,7 +44,7 @@ type terms struct {
 }
 
 // mostWaiting keeps the requests that wait for marks from taking all of a connection's backlog.
-const mostWaiting = 256
+const mostWaiting = maxBacklog / submittedBytes / 2
 
 var (
 	errCostly       = wire.Errorf(wire.TryAgain, "the request needs more time than one on a shared connection may have")

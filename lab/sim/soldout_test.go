@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/basket"
+)
+
+// A show has sold out, and its seat map is watched. Every 4 ms one hold ends and another is released, and ten orders
+// come for each. However long a commit takes, every order must be answered within a few of them.
+func TestOrdersAtASoldOutShowAreAnsweredWithinAFewCommits(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []time.Duration{4 * ms, 12 * ms, 24 * ms} {
+		p := calm(3, 3)
+		p.latency, p.syncTime = commit/8, commit
+		tell(t, p, func(s *story) {
+			s.settle()
+			waits := s.sellAgain(300, 4*ms, 10)
+			t.Logf("with commits of %v, the p50 is %v, the p99 %v and the longest %v", commit, waits[len(waits)/2], waits[len(waits)*99/100], slices.Max(waits))
+			s.require(slices.Max(waits) < 32*commit, "with commits of %v, an order waits for %v", commit, slices.Max(waits))
+		})
+	}
+}
+
+// sellAgain returns how long the orders have waited, in ascending order. The pool's ensemble has no seat, but is watched for some.
+func (s *story) sellAgain(rounds int, gap time.Duration, ordersPerRound int) (waits []time.Duration) {
+	c, won := &caller{w: s.world, findsRoom: true}, 0
+	send := func(line string, done func(applied bool)) {
+		began := s.now
+		c.do(strings.Fields(line), gatewaysPatience, func(reply any, err error) {
+			s.require(err == nil, "%s gives %v", line, err)
+			waits = append(waits, s.now-began)
+			done(reply.([]any)[0] == int64(1))
+		})
+	}
+	s.exchange(fmt.Sprint("POOL.SET {b}pool ", 2*rounds))
+	start := s.now + 30*time.Second
+	for i := range rounds {
+		s.exchange(fmt.Sprintf("CAS.DO {b}hold%d SET {b}order%[1]d x TAKE {b}pool {b}kept%[1]d 1", i))
+		s.exchange(fmt.Sprintf("POOL.TAKE {b}pool {b}ends%d 1 PX %d", i, (start-s.now+time.Duration(i)*gap)/ms))
+	}
+	s.pass(start - s.now)
+	s.watchRowFrom("seat")
+	for i := range (rounds + rounds/4) * ordersPerRound {
+		if round := i / ordersPerRound; i%ordersPerRound == 0 && round < rounds {
+			send(fmt.Sprintf("CAS.DO {a}end%d SET {a}gone%[1]d x IFEQ {b}order%[1]d x DEL {b}order%[1]d DEL {b}kept%[1]d", round), func(applied bool) { s.require(applied, "a release is refused") })
+		}
+		send(fmt.Sprintf("CAS.DO {a}r%d IFVER {a}seat%[1]d 0 SET {a}seat%[1]d x TAKE {b}pool {b}new%[1]d 1", i), func(applied bool) {
+			if applied {
+				won++
+			}
+		})
+		s.pass(gap / time.Duration(ordersPerRound))
+	}
+	s.await("all are answered", func() bool { return c.underWay == 0 })
+	s.require(won == 2*rounds, "%d of %d units are sold again", won, 2*rounds)
+	slices.Sort(waits)
+	return waits
+}
+
+// The pool's last unit is undecided for 300 ms, and 2,000 orders come meanwhile.
+func TestACrowdAtASoldOutPoolSeldomAsksAgain(t *testing.T) {
+	t.Parallel()
+	const crowd = 2000
+	onPatientStage(t, func(s *story) {
+		s.exchange("POOL.SET {b}pool 1")
+		_, holder := s.coordinate("CAS.DO d TAKE {b}pool {b}first 1", upToTheDecision)
+		steps := 0
+		c := &caller{w: s.world, findsRoom: true, mishap: func() mishap { steps++; return noMishap }}
+		for i := range crowd {
+			c.do(strings.Fields(fmt.Sprintf("CAS.DO {a}r%d TAKE {b}pool {b}new%[1]d 1", i)), gatewaysPatience, func(reply any, err error) {
+				s.require(err == nil && reply.([]any)[0] == int64(0), "order %d gets %v, %v", i, reply, err)
+			})
+		}
+		s.pass(300 * ms)
+		waiting := s.leader(0).core.Stats().Waiting
+		s.require(waiting > 0 && waiting <= basket.LongestLine, "%d orders wait at the leader", waiting)
+		holder(stepsInAll)
+		s.await("all are answered", func() bool { return c.underWay == 0 })
+		s.require(steps < 32*crowd, "an order takes %d steps", steps/crowd)
+	})
+}

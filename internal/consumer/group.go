@@ -122,7 +122,7 @@ func (g *Group) Move(ctx context.Context, fromOldest bool) error {
 func (g *Group) place(ctx context.Context, verb feed.Verb, life feed.Life, fromOldest bool) error {
 	g.cluster.AwaitSpans(ctx)
 	v, began := newView(g.cluster, life), time.Now()
-	for v.refresh(ctx, began, true); !v.hasHeard(began); v.refresh(ctx, began, true) {
+	for v.refresh(ctx, began, true)(); !v.isSure(began); v.refresh(ctx, began, true)() {
 		if time.Since(began) > patience || !wait.For(ctx, pollEvery) {
 			return v.silence()
 		}

@@ -31,7 +31,8 @@ func (g *Group) Read(ctx context.Context, r Request) ([]feed.Entry, error) {
 		g.cluster.AwaitSpans(ctx)
 	}
 	began := time.Now()
-	for end := began.Add(r.Block); ; {
+	// Only the last look of a reader that has found nothing needs to be sure.
+	for end, last := began.Add(r.Block), false; ; {
 		now, v := time.Now(), g.view.Load()
 		if v == nil {
 			life, err := g.life(ctx)
@@ -42,31 +43,35 @@ func (g *Group) Read(ctx context.Context, r Request) ([]feed.Entry, error) {
 		}
 		// Readers that wait, or have enough to get on with, make do with what the nodes have lately said.
 		since, short := now.Add(-pollEvery), v.backlog() < uint64(r.Count)
-		if !now.Before(end) && short && since.Before(began) {
+		if r.Block == 0 && short && since.Before(began) {
 			since = began
 		}
-		v.refresh(ctx, since, short)
-		heard := v.hasHeard(began)
+		if last {
+			v.refresh(ctx, began, true)()
+		}
+		if await := v.refresh(ctx, since, false); short && !last {
+			await()
+		}
+		sure := v.isSure(began)
 		entries, err := g.take(ctx, v, r)
 		switch {
-		case err == errAgain && now.Sub(end) <= patience:
-			continue
-		case err == errAgain:
-			return nil, v.silence()
-		case err != nil || len(entries) > 0:
+		case err != errAgain && err != nil || len(entries) > 0:
 			return entries, err
-		case !now.Before(end) && heard && v.hasHeard(began):
+		case err == nil && !now.Before(end) && sure && v.isSure(began):
 			return nil, nil
 		case now.Sub(end) > patience:
 			return nil, v.silence()
+		case err == errAgain:
+			continue
 		}
 		pause := pollEvery - time.Since(now)
-		if now.Before(end) {
+		if !last {
 			pause = min(pause, time.Until(end))
 		}
 		if !wait.For(ctx, pause) {
 			return nil, ctx.Err()
 		}
+		last = !time.Now().Before(end)
 	}
 }
 

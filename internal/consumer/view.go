@@ -42,10 +42,21 @@ type source struct {
 	first, next, delivered uint64
 	// blockedAt, unless zero, is the version of that cursor at which the key of its next entry was pending.
 	blockedAt uint64
-	// heardAt is when the last question that it answered was sent. It is zero while it is silent.
-	heardAt time.Time
-	asking  bool
+	// heardAt is when the last question that it answered was sent. It is zero while it is silent. SureAt is the same for a sure one.
+	heardAt, sureAt time.Time
+	asking          bool
 }
+
+func (s *source) hear(sent time.Time, sure bool) {
+	if sent.After(s.heardAt) {
+		s.heardAt = sent
+	}
+	if sure && sent.After(s.sureAt) {
+		s.sureAt = sent
+	}
+}
+
+func (s *source) silence() { s.heardAt, s.sureAt = time.Time{}, time.Time{} }
 
 func (s *source) backlog() uint64 {
 	if s.heardAt.IsZero() {
@@ -66,7 +77,7 @@ func (v *view) slotOf(ensemble int) int {
 }
 
 // questions returns one for each node, with the spans in their order. Silent ensembles get others, so that they hold up no sound ones.
-func (v *view) questions(spans []feed.Span) (all []*feed.Question) {
+func (v *view) questions(spans []feed.Span, sure bool) (all []*feed.Question) {
 	type recipient struct {
 		node   int
 		silent bool
@@ -75,7 +86,7 @@ func (v *view) questions(spans []feed.Span) (all []*feed.Question) {
 	for _, s := range spans {
 		r := recipient{v.cluster.LeaderNumber(v.slotOf(s.Ensemble)), v.sources[s.Ensemble].heardAt.IsZero()}
 		if to[r] == nil {
-			to[r] = &feed.Question{Feed: v.life.Feed}
+			to[r] = &feed.Question{Feed: v.life.Feed, Sure: sure}
 			all = append(all, to[r])
 		}
 		to[r].Spans = append(to[r].Spans, s)
@@ -100,9 +111,9 @@ func (v *view) ask(ctx context.Context, q *feed.Question) []feed.News {
 	for _, span := range q.Spans {
 		s := &v.sources[span.Ensemble]
 		if s.asking = s.asking && span.Count > 0; err != nil {
-			s.heardAt = time.Time{}
-		} else if sent.After(s.heardAt) {
-			s.heardAt = sent
+			s.silence()
+		} else {
+			s.hear(sent, q.Sure)
 		}
 	}
 	if err != nil {
@@ -114,24 +125,25 @@ func (v *view) ask(ctx context.Context, q *feed.Question) []feed.News {
 		if s := &v.sources[news.Ensemble]; news.Served {
 			s.first, s.next = news.First, max(s.next, news.Next)
 		} else {
-			s.heardAt = time.Time{}
+			s.silence()
 		}
 	}
 	return answer.News
 }
 
-// refresh asks for news of the ensembles that have not been heard from since some time. It may wait a moment for the answers.
-func (v *view) refresh(ctx context.Context, since time.Time, waits bool) {
+// refresh asks for news of the ensembles that have not been heard from since some time, or not surely. It returns a
+// function that waits a moment for the answers.
+func (v *view) refresh(ctx context.Context, since time.Time, sure bool) (await func()) {
 	var spans []feed.Span
 	v.mu.Lock()
 	// A question follows the leader of its first span, so that must not always be one that has none.
 	for i, from := 0, rand.N(len(v.sources)); i < len(v.sources); i++ {
 		ensemble := (from + i) % len(v.sources)
-		if s := &v.sources[ensemble]; !s.asking && s.heardAt.Before(since) {
+		if s := &v.sources[ensemble]; !s.asking && (s.heardAt.Before(since) || sure && s.sureAt.Before(since)) {
 			s.asking, spans = true, append(spans, feed.Span{Ensemble: ensemble, From: s.next})
 		}
 	}
-	if questions := v.questions(spans); len(questions) > 0 {
+	if questions := v.questions(spans, sure); len(questions) > 0 {
 		round := make(chan struct{})
 		v.round = round
 		go func() {
@@ -141,7 +153,7 @@ func (v *view) refresh(ctx context.Context, since time.Time, waits bool) {
 	}
 	round := v.round
 	v.mu.Unlock()
-	if waits {
+	return func() {
 		select {
 		case <-round:
 		case <-time.After(pollEvery):
@@ -162,7 +174,7 @@ func (v *view) askAll(ctx context.Context, questions []*feed.Question) []feed.Ne
 // fetch returns the news of some spans, which may lack entries. The first span has at least one, if its ensemble does.
 func (v *view) fetch(ctx context.Context, spans []feed.Span) []feed.News {
 	v.mu.Lock()
-	questions := v.questions(spans)
+	questions := v.questions(spans, false)
 	v.mu.Unlock()
 	for _, q := range questions {
 		q.Bytes = feed.MaxBytes / len(questions)
@@ -170,10 +182,11 @@ func (v *view) fetch(ctx context.Context, spans []feed.Span) []feed.News {
 	return v.askAll(ctx, questions)
 }
 
-func (v *view) hasHeard(since time.Time) bool {
+// isSure reports whether every ensemble has answered a sure question that was sent since some time.
+func (v *view) isSure(since time.Time) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return !slices.ContainsFunc(v.sources, func(s source) bool { return s.heardAt.Before(since) })
+	return !slices.ContainsFunc(v.sources, func(s source) bool { return s.sureAt.Before(since) })
 }
 
 func (v *view) silence() error {

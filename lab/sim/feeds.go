@@ -115,9 +115,11 @@ func (f *fed) read(n *node, ensemble int, j *journal) {
 	w := f.w
 	from := max(len(j.entries)-pick(w.rand, 0, 0, 1, 40), 0)
 	r := &recorder.Reading{Question: feed.Question{Feed: f.ID, Bytes: feed.MaxBytes}, Span: feed.Span{Ensemble: ensemble, From: uint64(from), Count: pick(w.rand, 1, 7, 1000, 1000)}}
-	w.tx.MayPass, w.tx.Pass = true, replaying
+	r.Tips, w.tx.MayPass, w.tx.Pass = core.Tips(n.core), true, replaying
+	tip, tipped := r.Tips.Of(f.ID, ensemble)
 	done := n.core.Read(quorum.EnsembleID(ensemble), &w.tx, r)
 	r.Keep(done)
+	w.require(!tipped || n.peer(quorum.EnsembleID(ensemble)).Leads(), "%v does not lead ensemble %d, and would say that it has no news", n, ensemble)
 	news := feed.News{Served: true, Next: r.Span.From}
 	if len(r.Answer.News) > 0 {
 		news = r.Answer.News[0]
@@ -131,6 +133,7 @@ func (f *fed) read(n *node, ensemble int, j *journal) {
 		w.reach("feed read beside a write")
 	}
 	w.require(news.Next >= uint64(len(j.entries)), "the feed goes back: %v has %d entries of ensemble %d, and %d have been read", n, news.Next, ensemble, len(j.entries))
+	w.require(!tipped || tip == news.Next, "%v would say that ensemble %d has %d entries, and it has %d", n, ensemble, tip, news.Next)
 	if news.First > uint64(len(j.entries)) {
 		w.require(f.MaxMemory < 1<<20, "%v has trimmed ensemble %d of a feed that has room", n, ensemble)
 		w.reach("reader finds a gap")

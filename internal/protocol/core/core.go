@@ -203,6 +203,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		Pace:         new(succession.Pace),
 		Budgets:      new(ensemble.Budgets),
 	}}
+	c.env.Tips = newTips(state.Cluster)
 	c.env.LastLoss.Store(state.Name().Generation)
 	c.ledger.start(c, now)
 	for _, outlet := range cfg.Lanes {

@@ -158,7 +158,8 @@ type Host struct {
 	// Pace limits campaigns, and slows what they repeat.
 	Pace *succession.Pace
 	// Hub takes the news of ensembles that are watched.
-	Hub *watch.Hub
+	Hub  *watch.Hub
+	Tips recorder.Tips
 }
 
 // Step is the event in hand, which is for one lane or for the whole node. Its figures are the whole node's

@@ -269,6 +269,7 @@ func (p *Peer) stop(heir quorum.NodeID) {
 		l.withdraw()
 		p.env.Notify(p.id, Withdrawn)
 	}
+	p.env.Tips.Clear(p.id)
 	l.pauseEfforts()
 	l.noteFailures()
 	l.forgetTail(math.MaxUint64)

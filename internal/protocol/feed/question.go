@@ -20,6 +20,8 @@ type Question struct {
 	Feed uint64
 	// Bytes is the size at which the answer is to take no further entry.
 	Bytes int
+	// Sure has the node check its lease of each ensemble that has no news. That takes it many times as long.
+	Sure  bool
 	Spans []Span
 }
 
@@ -32,14 +34,14 @@ type Span struct {
 
 // Append encodes q.
 func (q *Question) Append(b []byte) []byte {
-	return appendList(codec.AppendUint(codec.AppendUint(b, q.Feed), q.Bytes), q.Spans, func(s Span, b []byte) []byte {
+	return appendList(codec.AppendBool(codec.AppendUint(codec.AppendUint(b, q.Feed), q.Bytes), q.Sure), q.Spans, func(s Span, b []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Ensemble), s.From), s.Count)
 	})
 }
 
 // ReadQuestion decodes what Question.Append wrote.
 func ReadQuestion(r *codec.Reader) Question {
-	q := Question{Feed: r.Uint(), Bytes: r.UintUpTo(MaxBytes)}
+	q := Question{Feed: r.Uint(), Bytes: r.UintUpTo(MaxBytes), Sure: r.Bool()}
 	q.Spans = readList(r, slot.Count, func(r *codec.Reader) Span { return Span{r.UintUpTo(slot.Count - 1), r.Uint(), r.UintUpTo(MaxCount)} })
 	r.Require(len(q.Spans) > 0)
 	return q

@@ -8,9 +8,12 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
+// MaxFeeds is how many feeds a cluster may have.
+const MaxFeeds = 8
+
 // Feed says which changes are recorded under a name, and how many are kept.
 type Feed struct {
-	// ID is never used again, even if the name is.
+	// ID is never used again, even if the name is. No two feeds' leave the same remainder by MaxFeeds.
 	ID       uint64
 	Name     string
 	Prefixes []string

@@ -26,6 +26,7 @@ func (r Rights) mayRead(f *meta.Feed) bool {
 // A Reading answers a question. It is a kv.Op that is run for one span after another, and never waits for a commit.
 type Reading struct {
 	Rights
+	Tips     Tips
 	Question feed.Question
 	Answer   feed.Answer
 	// Span is the one in hand.
@@ -38,6 +39,12 @@ type Reading struct {
 	news       feed.News
 	pages      []page
 	generation uint32
+}
+
+// Skips reports whether the span in hand may be left out of the answer without being run.
+func (r *Reading) Skips() bool {
+	next, known := r.Tips.Of(r.Question.Feed, r.Span.Ensemble)
+	return known && next == r.Span.From && r.allowed && !r.Question.Sure
 }
 
 // Run implements kv.Op. It only finds the pages, which Keep then decodes under no lock.
@@ -60,7 +67,9 @@ func (r *Reading) Run(tx *kv.Txn) {
 			next = last.first
 		}
 	}
-	r.news = feed.News{Served: true, First: shelf.First, Next: next}
+	if r.news = (feed.News{Served: true, First: shelf.First, Next: next}); next == shelf.Next {
+		r.Tips.at(id, r.Span.Ensemble).Store(next + 1)
+	}
 	if r.Span.From < shelf.First || r.Span.From >= next {
 		return
 	}
@@ -84,6 +93,9 @@ func mustFind(keys *table.Table, feed, number uint64) page {
 	invariant.Check(found, "every entry on a feed's shelf is in a page")
 	return p
 }
+
+// Entries counts those in the answer.
+func (r *Reading) Entries() int { return r.entries }
 
 // Keep adds the span in hand to the answer, given whether its last run may be shown.
 func (r *Reading) Keep(done bool) {

@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/feed"
 	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -21,6 +22,9 @@ type Write struct {
 	Now table.Times
 	// Applied has the ids of the parts that it applies. Any other mark that it takes away is released.
 	Applied [][]byte
+	// Tips is the node's.
+	Tips     Tips
+	Ensemble quorum.EnsembleID
 }
 
 // A Recorder saves a leader from decoding its catalog for each write. The zero Recorder is ready.
@@ -52,6 +56,7 @@ func (r *Recorder) Record(w *Write, changes []table.Entry, s *Scratch) []table.E
 			}
 		}
 		if len(s.noted) > 0 {
+			w.Tips.at(r.feeds[i].ID, int(w.Ensemble)).Store(0)
 			nameRequest(s.noted, own)
 			changes = s.shelve(w, r.feeds[i].ID, changes)
 			s.noted = slices.Delete(s.noted, 0, len(s.noted))

@@ -99,6 +99,15 @@ func (s *Survey) Chores(now table.Wall) []Chore {
 	return chores
 }
 
+// Spare returns how much the node's feeds may grow together before any is too large. It may be negative.
+func (s *Survey) Spare() int64 {
+	spare := int64(math.MaxInt64 / 2)
+	for i, f := range s.Feeds {
+		spare = min(spare, f.MaxMemory-BytesSince(s.Stocks[i], 0))
+	}
+	return spare
+}
+
 // BytesSince estimates the memory of the entries from some time on, as if they had come at an even pace.
 func (s Shelf) BytesSince(time uint64) int64 {
 	switch {

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	maxFeeds                         = 8
 	maxFeedPrefixes, maxPrefixBytes  = 16, 256
 	shortestKeep, longestKeep        = time.Second, 365 * 24 * time.Hour
 	leastFeedMemory, mostFeedsMemory = 1_000_000, 1 << 42
@@ -30,12 +29,12 @@ func AddFeed(f meta.Feed) Command {
 		f, list := f, s.Cluster.Feeds.List()
 		at := slices.IndexFunc(list, func(other meta.Feed) bool { return other.Name == f.Name })
 		switch {
-		case at < 0 && len(list) == maxFeeds:
-			return nil, fmt.Errorf("there are %d feeds, which is the most; one feed may have several prefixes, and several groups of readers", maxFeeds)
+		case at < 0 && len(list) == meta.MaxFeeds:
+			return nil, fmt.Errorf("there are %d feeds, which is the most; one feed may have several prefixes, and several groups of readers", meta.MaxFeeds)
 		case at < 0:
-			f.ID, f.Generation = uint64(max(s.Revision, s.Cluster.Revision))+1, s.Generation()
-			for _, other := range list {
-				f.ID = max(f.ID, other.ID+1)
+			f.ID, f.Generation = (uint64(max(s.Revision, s.Cluster.Revision))+1)*meta.MaxFeeds, s.Generation()
+			for slices.ContainsFunc(list, func(other meta.Feed) bool { return other.ID%meta.MaxFeeds == f.ID%meta.MaxFeeds }) {
+				f.ID++
 			}
 			list = append(list, f)
 		case !slices.Equal(list[at].Prefixes, f.Prefixes):

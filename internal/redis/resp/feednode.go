@@ -14,8 +14,11 @@ import (
 
 // This file is a node's end of package consumer. streams.go has the commands that a gateway makes of it.
 
-// These are the store's prices for looking at one ensemble or one entry, and for changing a group's position in one ensemble.
-const perFeedLook, perFeedChange = 200 * time.Nanosecond, 2 * time.Microsecond
+// These are the store's prices for one entry, and for a feed's or a group's state in one ensemble.
+const perEntry, perEnsemble = 200 * time.Nanosecond, 2 * time.Microsecond
+
+// Tipped is a Backend that can tell quickly which ensembles have no news.
+type Tipped interface{ Tips() recorder.Tips }
 
 var errFeedMessage = wire.Errorf(wire.Err, "the message is malformed; the name of a feed, a group or a consumer has at most %d bytes of UTF-8", feed.MaxName)
 
@@ -39,12 +42,8 @@ func (l *local) answerQuestion(args command.Args) *wire.Error {
 	if message.Finish() != nil {
 		return errFeedMessage
 	}
-	looks := 0
-	for _, span := range r.Question.Spans {
-		looks += span.Count
-	}
-	if err := c.pay(c.budget.store, perFeedLook*time.Duration(len(r.Question.Spans)+min(looks, feed.MaxCount))); err != nil {
-		return err
+	if backend, ok := c.server.Backend.(Tipped); ok {
+		r.Tips = backend.Tips()
 	}
 	r.Span = r.Question.Spans[0]
 	if err := l.surveyOne(uint64(r.Span.Ensemble), r.Run); err != nil {
@@ -53,9 +52,16 @@ func (l *local) answerQuestion(args command.Args) *wire.Error {
 	r.Keep(true)
 	l.tx.MayPass = true
 	ensembles := c.server.Backend.Meta().Cluster.Ensembles
+	price := time.Duration(0)
 	for _, r.Span = range r.Question.Spans[1:] {
-		first, _ := slot.Range(r.Span.Ensemble, ensembles)
-		r.Keep(r.Span.Ensemble < ensembles && c.server.Backend.Read(first, &l.tx, r))
+		if !r.Skips() {
+			first, _ := slot.Range(r.Span.Ensemble, ensembles)
+			r.Keep(r.Span.Ensemble < ensembles && c.server.Backend.Read(first, &l.tx, r))
+			price += perEnsemble
+		}
+	}
+	if err := c.pay(c.budget.store, price+perEntry*time.Duration(r.Entries())); err != nil {
+		return err
 	}
 	return c.writeMessage(r.Answer.Append(nil))
 }
@@ -68,9 +74,9 @@ func (l *local) carryOutOrder(args command.Args) *wire.Error {
 		return errFeedMessage
 	}
 	o := &step.Order
-	price := perFeedLook*time.Duration(len(o.Cursors)+len(o.Entries)) + perFeedChange*time.Duration(feed.CountEnsembles(o.Entries))
+	price := perEntry*time.Duration(len(o.Cursors)+len(o.Entries)) + perEnsemble*time.Duration(feed.CountEnsembles(o.Entries))
 	if o.Verb != feed.Look && o.Verb != feed.Deliver && o.Verb != feed.Acknowledge {
-		price += perFeedChange * time.Duration(step.Ensembles)
+		price += perEnsemble * time.Duration(step.Ensembles)
 	}
 	if err := c.pay(c.budget.store, price); err != nil {
 		return err

@@ -125,7 +125,7 @@ type feedReader struct {
 	handled []feed.ID
 }
 
-func (r *feedReader) next(ctx context.Context) (entries []feed.Entry, err error) {
+func (r *feedReader) next(ctx context.Context) (entries []*feed.Entry, err error) {
 	// A loop that cancels its context has still handled its last batch.
 	if _, err := r.group.Acknowledge(context.WithoutCancel(ctx), r.handled); err != nil {
 		return nil, err
@@ -146,7 +146,7 @@ func (r *feedReader) next(ctx context.Context) (entries []feed.Entry, err error)
 	return entries, err
 }
 
-func entriesOf(entries []feed.Entry) []Entry {
+func entriesOf(entries []*feed.Entry) []Entry {
 	all := make([]Entry, len(entries))
 	for i, e := range entries {
 		all[i] = Entry{ID: e.ID.String(), Key: string(e.Key), Value: e.Value, Cause: e.Cause.String(), Version: Version(e.Version),

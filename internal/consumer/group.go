@@ -75,7 +75,7 @@ func (g *Group) order(ctx context.Context, o feed.Order) (feed.Result, error) {
 	defer cancel()
 	o.Feed, o.Group, o.Token = g.feed, g.name, rand.Uint64()|1
 	reply, err := g.cluster.Ask(ctx, feed.Home(g.feed), feed.OrderCommand, o.Append(nil))
-	if onlyReads := o.Verb == feed.Look || o.Verb == feed.List || o.Verb == feed.Sum; err != nil && !onlyReads {
+	if err != nil && o.Verb.Writes() {
 		err = errors.Join(ErrUnknown, err)
 	}
 	if err != nil {
@@ -158,7 +158,8 @@ func (g *Group) Acknowledge(ctx context.Context, ids []feed.ID) (count int, _ er
 }
 
 func named(ids []feed.ID) []feed.Pending {
-	entries := make([]feed.Pending, len(ids))
+	ids, entries := slices.Clone(ids), make([]feed.Pending, len(ids))
+	slices.SortFunc(ids, feed.ByEnsemble)
 	for i, id := range ids {
 		entries[i].ID = id
 	}
@@ -179,12 +180,12 @@ func (g *Group) Pending(ctx context.Context, s feed.Selection) (_ []feed.Pending
 
 // Claim hands some pending entries to a consumer, which may have them already. If any ids are given, it takes no others.
 // Rest is where to go on, or zero at the end.
-func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, only ...feed.ID) (entries []feed.Entry, rest feed.ID, _ error) {
+func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, only ...feed.ID) (entries []*feed.Entry, rest feed.ID, _ error) {
 	result, err := g.order(ctx, feed.Order{Verb: feed.Claim, Consumer: consumer, Selection: s, Entries: named(only)})
 	if err != nil || len(result.Entries) == 0 {
 		return nil, result.Rest, err
 	}
-	v, found := g.viewOf(result.Life), map[feed.ID]feed.Entry{}
+	v, found := g.viewOf(result.Life), map[feed.ID]*feed.Entry{}
 	// A node's answer may be cut short. Each round gets at least the first entry that is missing.
 	for bytes := 0; len(entries) < len(result.Entries) && bytes < feed.MaxBytes; {
 		missing := result.Entries[len(entries):]
@@ -193,8 +194,8 @@ func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, on
 			if news.Ensemble == spans[0].Ensemble && news.First > spans[0].From {
 				return nil, feed.ID{}, feed.Trimmed
 			}
-			for _, e := range news.Entries {
-				found[e.ID] = e
+			for i := range news.Entries {
+				found[news.Entries[i].ID] = &news.Entries[i]
 			}
 		}
 		for _, p := range missing {

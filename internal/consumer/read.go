@@ -26,7 +26,7 @@ var errAgain = errors.New("the feed or the group has changed meanwhile")
 
 // Read returns some entries in the order of their ids, and has made them pending. It returns none only if every
 // ensemble has been heard from since it began, and has none that may be delivered.
-func (g *Group) Read(ctx context.Context, r Request) ([]feed.Entry, error) {
+func (g *Group) Read(ctx context.Context, r Request) ([]*feed.Entry, error) {
 	if r.Block == 0 {
 		g.cluster.AwaitSpans(ctx)
 	}
@@ -76,7 +76,7 @@ func (g *Group) Read(ctx context.Context, r Request) ([]feed.Entry, error) {
 }
 
 // IDs returns those of some entries.
-func IDs(entries []feed.Entry) []feed.ID {
+func IDs(entries []*feed.Entry) []feed.ID {
 	ids := make([]feed.ID, len(entries))
 	for i := range entries {
 		ids[i] = entries[i].ID
@@ -85,7 +85,7 @@ func IDs(entries []feed.Entry) []feed.ID {
 }
 
 // take goes through the ensembles that seem to have news, a few at a time, until some have entries to fetch.
-func (g *Group) take(ctx context.Context, v *view, r Request) ([]feed.Entry, error) {
+func (g *Group) take(ctx context.Context, v *view, r Request) ([]*feed.Entry, error) {
 	for candidates, first := v.candidates(r.Count), true; first || len(candidates) > 0; first = false {
 		look := feed.Order{Verb: feed.Look}
 		look.Cursors, look.Generation = v.choose(candidates, r.Count)
@@ -109,15 +109,12 @@ func (g *Group) take(ctx context.Context, v *view, r Request) ([]feed.Entry, err
 }
 
 // deliver fetches some entries, and returns those that the home gives to the consumer.
-func (g *Group) deliver(ctx context.Context, v *view, r Request, spans []feed.Span) ([]feed.Entry, error) {
-	var entries []feed.Entry
-	offer, bytes := feed.Order{Verb: feed.Deliver, Consumer: r.Consumer, Life: v.life}, 0
+func (g *Group) deliver(ctx context.Context, v *view, r Request, spans []feed.Span) ([]*feed.Entry, error) {
+	var entries []*feed.Entry
+	bytes := 0
 	for _, news := range v.fetch(ctx, spans) {
-		for _, e := range news.Entries {
-			if bytes < feed.MaxBytes {
-				entries, bytes = append(entries, e), bytes+e.Size()
-				offer.Entries = append(offer.Entries, feed.Pending{ID: e.ID, KeyHash: e.KeyHash()})
-			}
+		for i := 0; i < len(news.Entries) && bytes < feed.MaxBytes; i++ {
+			entries, bytes = append(entries, &news.Entries[i]), bytes+news.Entries[i].Size()
 		}
 	}
 	if len(entries) == 0 {
@@ -126,7 +123,10 @@ func (g *Group) deliver(ctx context.Context, v *view, r Request, spans []feed.Sp
 	if r.Wanted != nil && !r.Wanted() {
 		return nil, context.Canceled
 	}
-	offer.Generation = v.latestGeneration()
+	offer := feed.Order{Verb: feed.Deliver, Consumer: r.Consumer, Life: v.life, Generation: v.latestGeneration(), Entries: make([]feed.Pending, len(entries))}
+	for i, e := range entries {
+		offer.Entries[i] = feed.Pending{ID: e.ID, KeyHash: e.KeyHash()}
+	}
 	result, err := g.order(ctx, offer)
 	if err == feed.Outdated {
 		return nil, errAgain
@@ -141,8 +141,8 @@ func (g *Group) deliver(ctx context.Context, v *view, r Request, spans []feed.Sp
 		for _, p := range result.Entries {
 			given[p.ID] = true
 		}
-		entries = slices.DeleteFunc(entries, func(e feed.Entry) bool { return !given[e.ID] })
+		entries = slices.DeleteFunc(entries, func(e *feed.Entry) bool { return !given[e.ID] })
 	}
-	slices.SortFunc(entries, func(a, b feed.Entry) int { return a.ID.Compare(b.ID) })
+	slices.SortFunc(entries, func(a, b *feed.Entry) int { return a.ID.Compare(b.ID) })
 	return entries, nil
 }

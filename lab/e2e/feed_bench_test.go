@@ -17,8 +17,12 @@ import (
 // BenchmarkFeedCatchUp has groups read and acknowledge a million entries, three to a write, from 4,096 ensembles.
 func BenchmarkFeedCatchUp(b *testing.B) {
 	const writes, entries, writers = 333_000, 999_000, 500
-	cluster, ctx := devtest.Start(b, devcluster.Config{Nodes: 5, Ensembles: 4096}), b.Context()
-	_, err := cluster.Admin(ctx, "feed", "add", "seats", "--prefix", "hall:", "--max-memory", "400MB")
+	// This goes without devtest's watch on the views, which would take more time than the readers.
+	ctx := b.Context()
+	cluster, err := devcluster.Start(ctx, devcluster.Config{Binary: devtest.Binary(b), Dir: b.TempDir(), Ensembles: 4096})
+	devtest.Must(b, err)
+	defer cluster.Kill()
+	_, err = cluster.Admin(ctx, "feed", "add", "seats", "--prefix", "hall:", "--max-memory", "400MB")
 	devtest.Must(b, err)
 	c, err := client.Dial(ctx, client.Options{Addrs: cluster.Address(), Timeout: time.Minute})
 	devtest.Must(b, err)

@@ -115,6 +115,7 @@ func (g *feedGroup) handle(given []feed.Pending, then func()) {
 			}
 			g.handled[p.ID] = true
 		}
+		slices.SortFunc(given, func(a, b feed.Pending) int { return feed.ByEnsemble(a.ID, b.ID) })
 		g.order(feed.Order{Verb: feed.Acknowledge, Entries: given}, func(feed.Result) {
 			for _, p := range given {
 				g.acknowledged[p.ID] = true

@@ -51,12 +51,23 @@ func NewID(time uint64, ensemble int, number uint64) ID {
 // Ensemble returns the one that recorded the entry.
 func (id ID) Ensemble() int { return int(id.Place % slot.Count) }
 
+// ByEnsemble orders ids as an Order has them.
+func ByEnsemble(a, b ID) int {
+	if a.Ensemble() != b.Ensemble() {
+		return a.Ensemble() - b.Ensemble()
+	}
+	return a.Compare(b)
+}
+
 // Number returns how many entries that had recorded before.
 func (id ID) Number() uint64 { return id.Place / slot.Count }
 
 // Compare orders ids as Redis does.
 func (id ID) Compare(o ID) int {
-	return cmp.Or(cmp.Compare(id.Time, o.Time), cmp.Compare(id.Place, o.Place))
+	if id.Time != o.Time {
+		return cmp.Compare(id.Time, o.Time)
+	}
+	return cmp.Compare(id.Place, o.Place)
 }
 
 // AppendText appends what String returns.

@@ -42,6 +42,9 @@ const (
 	Sum
 )
 
+// Writes reports whether the verb may change the group.
+func (v Verb) Writes() bool { return v != Look && v != List && v != Sum }
+
 // An Order is one step of a group. Any may be repeated: a copy that finds its Token has the result of the first.
 type Order struct {
 	Verb                  Verb
@@ -52,7 +55,7 @@ type Order struct {
 	// Generation is the latest in which the sender has found any ensemble.
 	Generation uint32
 	Cursors    []Cursor
-	// Entries have their IDs and, for Deliver, their KeyHashes.
+	// Entries have their IDs and, for Deliver, their KeyHashes. Those of one ensemble are together, and in order.
 	Entries []Pending
 	Selection
 }
@@ -115,12 +118,11 @@ func (h *Holder) Add(count int, first, last ID) {
 	h.Count += count
 }
 
-// CountEnsembles returns from how many some entries are.
+// CountEnsembles returns from how many an order's entries are.
 func CountEnsembles(entries []Pending) (count int) {
-	var seen [slot.Count]bool
 	for i := range entries {
-		if at := &seen[entries[i].ID.Ensemble()]; !*at {
-			*at, count = true, count+1
+		if i == 0 || entries[i].ID.Ensemble() != entries[i-1].ID.Ensemble() {
+			count++
 		}
 	}
 	return count

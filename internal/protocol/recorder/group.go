@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -127,9 +126,7 @@ func (s *Step) move(generation uint32) {
 
 // byEnsemble gives each run of the order's entries that are from one ensemble to visit, and stores the cursors that it has changed.
 func (s *Step) byEnsemble(visit func(c *cursor, entries []feed.Pending) (changed bool)) {
-	entries := slices.Clone(s.Order.Entries)
-	slices.SortStableFunc(entries, func(a, b feed.Pending) int { return cmp.Compare(a.ID.Ensemble(), b.ID.Ensemble()) })
-	for len(entries) > 0 && entries[0].ID.Ensemble() < s.group.ensembles {
+	for entries := s.Order.Entries; len(entries) > 0 && entries[0].ID.Ensemble() < s.group.ensembles; {
 		c, n := s.all.cursor(s.group, entries[0].ID.Ensemble()), 1
 		for n < len(entries) && entries[n].ID.Ensemble() == c.Ensemble {
 			n++
@@ -152,6 +149,7 @@ func (s *Step) saveIfChanged() {
 
 func (s *Step) deliver() feed.Fault {
 	delivery := feed.Delivery{Consumer: s.Order.Consumer, Token: s.Order.Token, At: s.Result.Now, Times: 1}
+	s.Result.Entries = make([]feed.Pending, 0, len(s.Order.Entries))
 	s.byEnsemble(func(c *cursor, offered []feed.Pending) bool {
 		var pendingKeys map[uint32]bool
 		if len(c.pending) > 0 {
@@ -166,7 +164,9 @@ func (s *Step) deliver() feed.Fault {
 			}
 		}
 		room := min(feed.MaxRun-len(c.pending), feed.MaxPending-s.group.pending)
-		for _, p := range offered[:min(len(offered), room)] {
+		offered = offered[:min(len(offered), room)]
+		c.pending = slices.Grow(c.pending, len(offered))
+		for _, p := range offered {
 			if p.ID.Number() != c.Next || pendingKeys[p.KeyHash] {
 				break
 			}
@@ -183,11 +183,11 @@ func (s *Step) deliver() feed.Fault {
 
 func (s *Step) acknowledge() {
 	s.byEnsemble(func(c *cursor, named []feed.Pending) bool {
-		byID := func(a, b feed.Pending) int { return a.ID.Compare(b.ID) }
-		slices.SortFunc(named, byID)
 		c.pending = slices.DeleteFunc(c.pending, func(p feed.Pending) bool {
-			_, found := slices.BinarySearchFunc(named, p, byID)
-			return found
+			for len(named) > 0 && named[0].ID.Compare(p.ID) < 0 {
+				named = named[1:]
+			}
+			return len(named) > 0 && named[0].ID == p.ID
 		})
 		s.Result.Count += c.counted - len(c.pending)
 		return len(c.pending) < c.counted

@@ -97,6 +97,9 @@ func mustFind(keys *table.Table, feed, number uint64) page {
 // Entries counts those in the answer.
 func (r *Reading) Entries() int { return r.entries }
 
+// Bytes is about their size.
+func (r *Reading) Bytes() int { return r.bytes }
+
 // Keep adds the span in hand to the answer, given whether its last run may be shown.
 func (r *Reading) Keep(done bool) {
 	if !done {
@@ -104,6 +107,9 @@ func (r *Reading) Keep(done bool) {
 	}
 	n := r.news
 	n.Ensemble, r.Answer.Generation = r.Span.Ensemble, max(r.Answer.Generation, r.generation)
+	if len(r.pages) > 0 {
+		n.Entries = make([]feed.Entry, 0, min(r.Span.Count, len(r.pages)*pageEntries))
+	}
 	for _, p := range r.pages {
 		var change feed.Change
 		for number := p.first; number < p.first+p.count && len(n.Entries) < r.Span.Count && r.entries < feed.MaxCount; number++ {

@@ -63,7 +63,7 @@ func (l *local) answerQuestion(args command.Args) *wire.Error {
 	if err := c.pay(c.budget.store, price+perEntry*time.Duration(r.Entries())); err != nil {
 		return err
 	}
-	return c.writeMessage(r.Answer.Append(nil))
+	return c.writeMessage(r.Answer.Append(make([]byte, 0, r.Bytes())))
 }
 
 // carryOutOrder serves feed.OrderCommand. Every order may be repeated, so it is run as a read is, even if it writes.
@@ -81,7 +81,15 @@ func (l *local) carryOutOrder(args command.Args) *wire.Error {
 	if err := c.pay(c.budget.store, price); err != nil {
 		return err
 	}
-	if err := l.surveyOne(uint64(slot.Ensemble(feed.Home(o.Feed), step.Ensembles)), step.Run); err != nil {
+	run := l.readNow
+	if o.Verb.Writes() {
+		run = l.submitNow
+	}
+	if c.terms.shared {
+		return errCostly
+	}
+	l.submitUnsent()
+	if err := run(feed.Home(o.Feed), step.Run); err != nil {
 		return err
 	}
 	return c.writeMessage(step.Result.Append(nil))

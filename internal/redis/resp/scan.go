@@ -41,23 +41,26 @@ type reader struct {
 
 // readNow runs a read as a request like any other, and returns when its result may be shown.
 func (r *reader) readNow(at int, read func(*kv.Txn)) *wire.Error {
-	op := &survey{read: read}
-	backend := r.server.Backend
-	r.tx.MayPass = false
-	if !backend.Read(at, &r.tx, op) {
-		finished := make(signal, 1)
-		backend.Submit([]*kv.Request{{Op: op, Slot: at, Pass: r.tx.Pass, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
-			op.outcome = outcome
-			op.leader = leader
-			finished.send()
-		}}})
-		<-finished
+	if r.tx.MayPass = false; r.server.Backend.Read(at, &r.tx, &survey{read: read}) {
+		return nil
 	}
+	return r.submitNow(at, read)
+}
+
+// submitNow is readNow without the trial. What it runs may write, if that is safe to repeat.
+func (r *reader) submitNow(at int, read func(*kv.Txn)) *wire.Error {
+	op, backend, finished := &survey{read: read}, r.server.Backend, make(signal, 1)
+	backend.Submit([]*kv.Request{{Op: op, Slot: at, Pass: r.tx.Pass, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
+		op.outcome = outcome
+		op.leader = leader
+		finished.send()
+	}}})
+	<-finished
 	switch op.outcome {
 	case kv.Moved:
 		return r.server.redirect(backend.Meta(), at, op.leader)
 	case kv.Unknown:
-		// All that the read can have written is the end of keys whose time is up, so it may be repeated.
+		// It may be repeated: all that a read can have written is the end of keys whose time is up.
 		return failures[kv.Electing]
 	}
 	return failures[op.outcome]

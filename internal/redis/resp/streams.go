@@ -164,7 +164,7 @@ func (g *forwarder) xreadgroup(args command.Args) *wire.Error {
 			return err
 		}
 	}
-	var entries []feed.Entry
+	var entries []*feed.Entry
 	err = g.withGroup(r.key, r.group, func(ctx context.Context, group *consumer.Group) (err error) {
 		if !wantsNew {
 			entries, _, err = group.Claim(ctx, r.Consumer, own)
@@ -304,7 +304,7 @@ func (g *forwarder) xautoclaim(args command.Args) *wire.Error {
 	case !isGroupName(args[3]):
 		return errFeedName
 	}
-	var entries []feed.Entry
+	var entries []*feed.Entry
 	var rest feed.ID
 	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
 		entries, rest, err = group.Claim(ctx, string(args[3]), s)
@@ -335,7 +335,7 @@ func (g *forwarder) xclaim(args command.Args) *wire.Error {
 	if !isGroupName(args[3]) {
 		return errFeedName
 	}
-	var entries []feed.Entry
+	var entries []*feed.Entry
 	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
 		entries, _, err = group.Claim(ctx, string(args[3]), feed.Selection{To: feed.LastID, Count: len(ids), MinIdle: minIdle}, ids...)
 		return err
@@ -346,7 +346,7 @@ func (g *forwarder) xclaim(args command.Args) *wire.Error {
 	return g.conn.writeDelivered(func(out *wire.Output) { writeClaimed(out, entries, justIDs) })
 }
 
-func writeClaimed(out *wire.Output, entries []feed.Entry, justIDs bool) {
+func writeClaimed(out *wire.Output, entries []*feed.Entry, justIDs bool) {
 	if !justIDs {
 		writeFeedEntries(out, entries)
 		return
@@ -410,15 +410,14 @@ func parseBound(arg []byte, inwards int) (feed.ID, *wire.Error) {
 	return id, nil
 }
 
-func writeFeedEntries(out *wire.Output, entries []feed.Entry) {
+func writeFeedEntries(out *wire.Output, entries []*feed.Entry) {
 	var room [48]byte
 	number := func(name string, n uint64) {
 		out.Text(name)
 		out.Bulk(strconv.AppendUint(room[:0], n, 10))
 	}
 	out.Array(len(entries))
-	for i := range entries {
-		e := &entries[i]
+	for _, e := range entries {
 		out.Array(2)
 		out.Bulk(e.ID.AppendText(room[:0]))
 		out.Array(14)

@@ -28,7 +28,7 @@ type options struct {
 	parts, feed                string
 	gateway, addr, trace       string
 	sellers, listen            string
-	sellOut                    bool
+	even, sellOut              bool
 	nodes, port, seats         int
 	length, settle             time.Duration
 	serverCores, loadCores     cores.Set
@@ -57,6 +57,7 @@ func main() {
 	flag.Var(&o.loadCores, "load-cpus", "cores for the shop")
 	flag.BoolVar(&o.watch, "watch", true, "have a seat map follow the sale")
 	flag.StringVar(&o.feed, "feed", "", "have a feed record the sale's `seats or all` its keys, and one consumer read that")
+	flag.BoolVar(&o.even, "even", false, "make all shows equally popular, so that no pool is hot")
 	flag.BoolVar(&o.sellOut, "sell-out", true, "have the hottest show sell out at about half time")
 	flag.BoolVar(&o.turnAway, "turn-away", false, "have a fan leave if her hold is not applied, as in an overload, and try every rate")
 	flag.BoolVar(&o.asJSON, "json", false, "print each result as a line of JSON")
@@ -143,7 +144,7 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, a
 		return r, err
 	}
 	defer office.Close()
-	terms := Terms{Seed: rand.Uint64(), Rate: rate, Length: o.length, SellOut: o.sellOut, TurnAway: o.turnAway}
+	terms := Terms{Seed: rand.Uint64(), Rate: rate, Length: o.length, Even: o.even, SellOut: o.sellOut, TurnAway: o.turnAway}
 	s := terms.newSale()
 	for show, capacity := range s.capacities {
 		if err := office.Do(ctx, office.B().Arbitrary("POOL.SET", s.pool(show), strconv.Itoa(capacity)).Build()).Error(); err != nil {

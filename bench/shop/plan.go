@@ -52,14 +52,18 @@ type order struct {
 }
 
 // newPlan has orders arrive at random, whether or not earlier ones have been answered.
-func newPlan(random *rand.Rand, perSecond int, length time.Duration) *plan {
+func newPlan(t Terms) *plan {
+	random := rand.New(rand.NewPCG(t.Seed, 0))
 	p := &plan{name: fmt.Sprintf("s%08x", random.Uint32())}
 	popularity := rand.NewZipf(random, 1.2, 1, shows-1)
 	var byShow [shows][]int
 	var given [shows][rowsPerShow]int
 	recent := func(n int) int { return n - 1 - random.IntN(min(n, recentOrders)) }
-	for due := time.Duration(0); due < length; due += time.Duration(random.ExpFloat64() * float64(time.Second) / float64(perSecond)) {
+	for due := time.Duration(0); due < t.Length; due += time.Duration(random.ExpFloat64() * float64(time.Second) / float64(t.Rate)) {
 		n, show := len(p.orders), int(popularity.Uint64())
+		if t.Even {
+			show = random.IntN(shows)
+		}
 		o := order{id: fmt.Sprint("o", n), show: show, fan: n, think: 200*time.Millisecond + time.Duration(random.Int64N(int64(time.Second)))}
 		for i := range o.seats {
 			row := random.IntN(rowsPerShow)
@@ -84,7 +88,9 @@ func newPlan(random *rand.Rand, perSecond int, length time.Duration) *plan {
 	for show := range p.capacities {
 		p.capacities[show] = len(p.orders)
 	}
-	p.capacities[0] = int(scarceShare * float64(len(byShow[0])))
+	if t.SellOut {
+		p.capacities[0] = int(scarceShare * float64(len(byShow[0])))
+	}
 	return p
 }
 

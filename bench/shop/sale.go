@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -28,19 +27,13 @@ func (c *call) waited() time.Duration { return c.answered - c.due }
 
 // Terms is all that a sale is drawn from, so that several machines can draw the same one.
 type Terms struct {
-	Seed              uint64
-	Rate              int
-	Length            time.Duration
-	SellOut, TurnAway bool
+	Seed                    uint64
+	Rate                    int
+	Length                  time.Duration
+	Even, SellOut, TurnAway bool
 }
 
-func (t Terms) newSale() *sale {
-	p := newPlan(rand.New(rand.NewPCG(t.Seed, 0)), t.Rate, t.Length)
-	if !t.SellOut {
-		p.capacities[0] = len(p.orders)
-	}
-	return &sale{plan: p, turnsAway: t.TurnAway}
-}
+func (t Terms) newSale() *sale { return &sale{plan: newPlan(t), turnsAway: t.TurnAway} }
 
 // A sale plays a plan.
 type sale struct {

@@ -66,7 +66,9 @@ func (s *story) hear(u *utterance) *utterance {
 	return u
 }
 
-func (s *story) exchange(line string) *utterance { return s.hear(s.utter(kv.Pass{}, wordsOf(line))) }
+func (s *story) exchange(line string) *utterance {
+	return s.hear(s.utter(kv.Pass{User: s.user}, wordsOf(line)))
+}
 
 // coordinate takes so many steps of a request, one at a time, and returns a function that takes more. A step
 // that reads a position does not count.

@@ -226,7 +226,7 @@ func TestAReadWithAPlaceNoticesAKeyThatHasComeAndGone(t *testing.T) {
 }
 
 func (s *story) answer(step basket.Step) basket.Reply {
-	u := s.hear(s.utter(kv.Pass{}, step.Args))
+	u := s.hear(s.utter(kv.Pass{User: s.user}, step.Args))
 	if u.outcome != kv.Done {
 		return basket.Reply{Fate: basket.NotApplied}
 	}

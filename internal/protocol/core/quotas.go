@@ -124,7 +124,7 @@ func (k *bookkeeper) ask(c *Core) {
 	question := k.poll.Ask(c.env.Quotas, nodes, state.Cluster.Ensembles, c.env.Now)
 	c.buf = question.Append(c.start(tagUseQuestion))
 	for _, id := range nodes {
-		c.transmit(id, DataTraffic, c.buf)
+		c.transmit(id, GossipTraffic, c.buf)
 	}
 }
 
@@ -132,7 +132,7 @@ func (k *bookkeeper) onQuestion(c *Core, from quorum.NodeID, r *codec.Reader) {
 	if question := quota.ReadQuestion(r); r.Err() == nil && c.env.Quotas != nil {
 		if figures, ok := c.env.Quotas.Answer(&question, c.env.Now); ok {
 			c.buf = figures.Append(c.start(tagUseAnswer))
-			c.transmit(from, DataTraffic, c.buf)
+			c.transmit(from, GossipTraffic, c.buf)
 		}
 	}
 }

@@ -1,0 +1,223 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/quota"
+	"github.com/brightgate/tutti/internal/protocol/root"
+)
+
+func (w *world) changeUser(name string, change root.UserChange) root.Command {
+	return root.ChangeUser(w.latest.Users.Copy().Revision, name, change)
+}
+
+func seller(limits quota.Limits, prefixes ...string) root.UserChange {
+	return root.AddUser("write", prefixes, limits, meta.PasswordHash{})
+}
+
+// sellAs adds a user, and makes it the story's.
+func (s *story) sellAs(name string, limits quota.Limits, prefixes ...string) {
+	s.order(s.changeUser(name, seller(limits, prefixes...)))
+	s.pass(time.Second)
+	s.user = name
+}
+
+func (s *story) limit(limits quota.Limits) {
+	s.order(s.changeUser(s.user, root.SetLimits(&limits.Memory, &limits.Writes)))
+	s.pass(s.lease)
+}
+
+// storeUntilRefused sets keys to 1,000 bytes, one at a time. The format takes the number of each.
+func (s *story) storeUntilRefused(format string) (stored int) {
+	for ; ; stored++ {
+		u := s.exchange(fmt.Sprintf(strings.Replace(format, "VALUE", strings.Repeat("x", 1000), 1), s.rand.Uint32()))
+		if s.require(stored < 5000, "nothing is refused"); u.outcome != kv.Done {
+			s.require(u.outcome == kv.OverQuota, "a write is %s", outcomeNames[u.outcome])
+			return stored
+		}
+	}
+}
+
+// recount returns each user's memory, from a fresh count of the leaders' keys.
+func (w *world) recount() []quota.Statement {
+	var users []quota.User
+	for _, u := range w.latest.Users.All {
+		users = append(users, quota.User{Name: u.Name, Prefixes: u.Prefixes})
+	}
+	book := quota.NewBook(0, users, nil, 0)
+	for id := range quorum.EnsembleID(w.ensembles) {
+		keys := w.leader(id).peer(id).Keys.Frozen()
+		keys.SetTally(book.NewTally())
+		keys.Recount(keys.Len())
+		keys.Tally().Assume(quota.Leading)
+	}
+	return book.Statements()
+}
+
+func TestEveryNodeKnowsWhatEachUserHasAfterAnyFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		w := newSeededWorld(seed, nil)
+		if err := w.try(func() {
+			w.found()
+			// Each new user has all keys counted afresh, among the faults.
+			for i, prefixes := range [][]string{{"k"}, {"r", "{"}, {"k\x00", "k\x01"}, nil, {"k", "r"}} {
+				name := fmt.Sprint("user", i)
+				exists := func() bool {
+					return slices.ContainsFunc(w.latest.Users.Copy().All, func(u meta.User) bool { return u.Name == name })
+				}
+				w.after(w.leases(float64(3*max(i-1, 0))), func() {
+					w.persist(exists, func() { w.command(w.changeUser(name, seller(quota.Limits{}, prefixes...)), func(error) {}) })
+				})
+			}
+			w.suffer()
+			w.recoverAndAudit()
+			for _, n := range w.nodesWhere(func(n *node) bool { return n.awake() && !w.removed(n) }) {
+				var believed []quota.Statement
+				w.require(w.within(w.patience(), func() bool {
+					believed = core.Statements(n.core)
+					return slices.EqualFunc(believed, w.recount(), func(a, b quota.Statement) bool { return a.Memory == b.Memory })
+				}), "%v believes %+v, and not %+v", n, believed, w.recount())
+			}
+		}).Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestAUsersLimitHoldsAcrossCellsElectionsAndRestarts(t *testing.T) {
+	t.Parallel()
+	const limit, each = 200_000, 1440
+	onStage(t, 6, 3, func(s *story, cast []*node) {
+		s.move(1, cast[3:]...)
+		s.sellAs("ann", quota.Limits{Memory: limit}, "{a}", "{b}")
+		s.exchange("SET {a}large " + strings.Repeat("x", limit/2))
+		s.pass(time.Second)
+		stored := s.storeUntilRefused("SET {b}%d VALUE")
+		s.require(stored > limit/2/each*9/10 && stored <= limit/2/each, "%d values were stored in the other cell", stored)
+		for _, id := range []quorum.EnsembleID{1, 0, 1} {
+			leader := s.leader(id)
+			leader.crash()
+			for range 20 {
+				s.pass(s.lease / 2)
+				if other := s.leader(1 - id); other != nil {
+					s.require(s.storeUntilRefused(fmt.Sprintf("SET {%c}%%d VALUE", "ab"[id])) == 0, "an election in one cell lets the user grow in the other")
+				}
+			}
+			leader.boot()
+			s.settle()
+			s.require(s.storeUntilRefused("SET {a}%d VALUE")+s.storeUntilRefused("SET {b}%d VALUE") == 0, "a restart lets the user grow")
+		}
+		s.sellAs("bob", quota.Limits{}, "{c}")
+		s.require(s.exchange("SET {c}1 x").outcome == kv.Done, "another user is refused")
+		s.user = "ann"
+		s.require(s.storeUntilRefused("SET {b}%d VALUE") == 0, "a new user lets an old one grow")
+		s.require(s.exchange("DEL {a}large").outcome == kv.Done, "a delete is refused")
+		s.pass(time.Second)
+		s.require(s.storeUntilRefused("SET {b}%d VALUE") > limit/2/each*9/10, "a delete in one cell makes no room in the other")
+	})
+}
+
+func TestAUserAtItsLimitPaysWithinItsReserveAndNoMore(t *testing.T) {
+	t.Parallel()
+	for _, outbox := range []string{"{a}", "{b}", "{c}", "{d}"} {
+		onStage(t, 3, 3, func(s *story, _ []*node) {
+			s.locksParts = true
+			s.sellAs("ann", quota.Limits{}, "{")
+			pays := func(seat string, bytes int) bool {
+				return s.applies(outbox != "{b}", fmt.Sprint(seat, bytes), fmt.Sprintf("IFEQ {b}%s held SET {b}%[1]s sold SET %soutbox %s", seat, outbox, strings.Repeat("x", bytes)))
+			}
+			s.require(s.applies(false, "hold", "SET {b}bare held PX 3600000 SET {b}reserving held PX 3600000 RESERVE 2048"), "the hold is refused")
+			s.limit(quota.Limits{Memory: 1})
+			s.require(!s.applies(true, "more", "SET {a}new held PX 3600000 SET {d}new held PX 3600000"), "a hold at its home has passed the limit")
+			s.require(!pays("bare", 1800), "a payment without a reserve has passed the limit")
+			s.require(!pays("reserving", 2400), "a payment beyond its reserve has passed the limit")
+			s.require(pays("reserving", 1800), "a payment within its reserve is refused, with its outbox in %v", outbox)
+			s.require(s.applies(true, "confirm", "IFEQ {b}bare held SET {b}bare "+strings.Repeat("x", 200)), "a confirm is refused")
+		})
+	}
+}
+
+func TestALimitThatIsReachedAtAnyStepLeavesABasketWhole(t *testing.T) {
+	t.Parallel()
+	for _, limits := range []quota.Limits{{Memory: 1}, {Writes: 1}} {
+		for steps := range 2 * stepsInAll {
+			onStage(t, 3, 3, func(s *story, _ []*node) {
+				s.locksParts = true
+				s.sellAs("ann", quota.Limits{Writes: 1000}, "{")
+				s.exchange("SET {b}seat held PX 3600000")
+				c, goOn := s.coordinate("CAS.DO {d}r SET {a}1 x PX 3600000 SET {b}1 x PX 3600000", steps)
+				_, _, answered := c.Outcome()
+				s.order(s.changeUser("ann", root.SetLimits(&limits.Memory, &limits.Writes)))
+				s.pass(s.lease / 4)
+				s.storeUntilRefused("SET {a}%d VALUE")
+				s.storeUntilRefused("SET {b}%d VALUE")
+				goOn(2 * stepsInAll)
+				result, fate, _ := c.Outcome()
+				applied := fate == basket.Answered && result.Applied()
+				s.require(s.within(time.Second, s.unmarked), "after %d steps, a limit has left marks", steps)
+				s.require(applied || !answered, "after %d steps, a limit has undone a decision", steps)
+				for _, key := range []string{"{a}1", "{b}1"} {
+					s.require((s.exchange("EXISTS "+key).reply == ":1\r\n") == applied, "after %d steps, %s does not agree with %v", steps, key, fate)
+				}
+				s.require(s.applies(true, "release", "IFEQ {b}seat held DEL {b}seat"), "a release is refused")
+			})
+		}
+	}
+}
+
+func TestNoFloodTakesTheRoomForALargerSellersHolds(t *testing.T) {
+	t.Parallel()
+	for _, flood := range []string{"SET {c}%d VALUE", "SET {c}%d VALUE PX 3600000"} {
+		p := calm(4, 1)
+		p.memoryLimit = 1 << 20
+		onStageWith(t, p, 3, func(s *story, _ []*node) {
+			s.sellAs("large", quota.Limits{}, "{b}")
+			s.exchange("SET {b}sold " + strings.Repeat("x", 600_000))
+			s.sellAs("bots", quota.Limits{}, "{c}")
+			stored := s.storeUntilRefused(flood)
+			s.user = "large"
+			holds := s.storeUntilRefused("SET {b}%d held PX 3600000")
+			s.require(stored > 150 && holds > 30, "%d values were stored, and then %d holds were made", stored, holds)
+		})
+	}
+}
+
+func TestAUsersWritesAreSharedAmongTheLeadersThatItUses(t *testing.T) {
+	t.Parallel()
+	const limit = 100
+	onStage(t, 6, 3, func(s *story, cast []*node) {
+		s.move(1, cast[3:]...)
+		s.sellAs("ann", quota.Limits{Writes: limit})
+		// perSecond offers so many writes a second to each of some keys, and returns how many are taken once things have settled.
+		perSecond := func(offered int, keys ...string) (taken int) {
+			const settling, measured = 4, 4
+			for i := range (settling + measured) * offered {
+				next := s.now + time.Second/time.Duration(offered)
+				for _, key := range keys {
+					if s.exchange("SET "+key+" x").outcome == kv.Done && i >= settling*offered {
+						taken++
+					}
+				}
+				s.pass(max(next-s.now, 0))
+			}
+			return taken / measured
+		}
+		for _, c := range []struct {
+			offered int
+			keys    []string
+		}{{90, []string{"a"}}, {300, []string{"a", "b"}}, {300, []string{"b"}}, {90, []string{"a"}}, {45, []string{"a", "b"}}} {
+			want, taken := min(c.offered*len(c.keys), limit), perSecond(c.offered, c.keys...)
+			s.require(taken >= want*97/100 && taken <= want*105/100, "of %d writes a second to each of %v, %d are taken", c.offered, c.keys, taken)
+		}
+	})
+}

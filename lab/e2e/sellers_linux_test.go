@@ -38,7 +38,7 @@ var rivals = []rival{
 	{"reads", "", 50, 200, "STRLEN rival:?"},
 	{"max-writes", "--max-writes 2000", 50, 200, "SET rival:? x"},
 	{"max-writes-baskets", "--max-writes 200", 50, 20, "MSET rival:? x rival:? x rival:? x"},
-	{"max-memory", "--max-memory 1MB", 8, 200, "SET rival:? " + kilobyte},
+	{"max-memory", "--max-memory 1MB", 50, 200, "SET rival:? " + kilobyte},
 }
 
 // rivalVariable makes the test binary a rival, given its number, the gateway's address and its password.
@@ -141,7 +141,7 @@ func sellOrders(addr, password string, connections int, lasting time.Duration) (
 // BenchmarkRivalSeller times one user's whole orders through a gateway, in calm and then beside another user's flood
 // through the same one. Run it with -benchtime 1x.
 func BenchmarkRivalSeller(b *testing.B) {
-	const lasting = 3 * time.Second
+	const lasting = 2 * time.Second
 	cores := allowedCores(b)
 	if len(cores) < 4 {
 		b.Skip("this needs 4 cores")

@@ -15,7 +15,7 @@ import (
 // Brake slows floods of writes while anybody else is writing. Turns are not enough, since a write that has started cannot be
 // overtaken: on the links, in the followers, in the kernel or on the disks. It is for the members of one Rota.
 //
-// A slowed flood gets the most of three rates: its client's own usual one, a part of what it had, and the processors' headroom.
+// A slowed flood gets the more of two rates: its client's own usual one, and the processors' headroom.
 type Brake struct {
 	now      func() time.Duration
 	headroom *headroom
@@ -46,8 +46,6 @@ const (
 	overPace, overSibling = 2, 1.25
 	// excusedFor is how long a backlog may be due to an outage. By then the Go client has given up on all of it.
 	excusedFor = 5 * time.Second
-	// A flood keeps mostKept of its rate beside next to nothing, and half as much once the others make an outweighed-th as many writes.
-	mostKept, outweighed = 0.5, 32
 )
 
 // NewBrake returns a brake that knows of no flood. behind is as in Capacity. sinceFailover says how long ago an outage ended here, and takes no lock.
@@ -56,7 +54,11 @@ func (l *Ledger) NewBrake(behind func() bool, sinceFailover func() time.Duration
 }
 
 // Writes stands for a client's writes that are under way.
-type Writes struct{ of *writer }
+type Writes struct {
+	of *writer
+	// steps is zero unless they are those of one request across slots.
+	steps int64
+}
 
 // Begin counts so many more of a member's writes as under way. End must follow for each.
 func (b *Brake) Begin(m *Member, writes int) Writes {
@@ -76,13 +78,31 @@ func (b *Brake) Begin(m *Member, writes int) Writes {
 		w.earn(w.income, now)
 		w.credit = max(w.credit-float64(writes), 0)
 	}
-	return Writes{w}
+	return Writes{of: w}
+}
+
+// BeginSpan is Begin for one request that takes so many writes, which one End follows.
+func (b *Brake) BeginSpan(m *Member, writes int) Writes {
+	w := b.Begin(m, writes)
+	w.steps = int64(writes)
+	w.of.inSpans.Add(w.steps)
+	return w
 }
 
 // End may be called on any goroutine, under any lock. On the zero Writes it does nothing.
 func (w Writes) End() {
 	if w.of != nil {
-		w.of.underWay.Add(-1)
+		w.of.underWay.Add(-max(w.steps, 1))
+	}
+	if w.steps > 0 {
+		w.of.inSpans.Add(-w.steps)
+	}
+}
+
+// Refused comes before End for a write that has been turned down because its user is at a limit.
+func (w Writes) Refused() {
+	if w.of != nil {
+		w.of.refusals.Add(max(w.steps, 1))
 	}
 }
 
@@ -125,7 +145,6 @@ func (b *Brake) review(now time.Duration) {
 			largest = max(largest, w.backlog)
 		}
 	}
-	modest := 0.0
 	b.floods, b.flooding = 0, 0
 	for _, w := range b.writers {
 		excess := float64(w.backlog)/usual - 1
@@ -133,17 +152,16 @@ func (b *Brake) review(now time.Duration) {
 			// A flood makes everybody's writes pile up, so this counts only once that has been slowed. So does an outage.
 			excess = min(excess, 0)
 		}
-		if rate := w.judge(passed, excess); w.flood {
-			b.floods, b.flooding = b.floods+1, b.flooding+rate
+		if w.judge(passed, excess); w.flood {
+			b.floods, b.flooding = b.floods+1, b.flooding+w.finishing
 		} else {
-			modest += w.recent
 			w.user.fastest = max(w.user.fastest, w.recent)
 		}
 		w.user.fastest = max(w.user.fastest, w.pace)
 	}
 	b.writers = slices.DeleteFunc(b.writers, func(w *writer) bool {
-		if w.income = max(overPace*w.pace, overSibling*w.user.fastest); w.flood {
-			w.income = max(w.income, mostKept*w.recent*w.recent/(1+w.recent+outweighed*modest))
+		if w.income = max(overPace*w.pace, overSibling*w.user.fastest); w.isOverLimit() {
+			w.income = overPace * w.taken
 		}
 		w.listed = w.strikes > 0 || w.recent >= 1
 		return !w.listed
@@ -197,9 +215,10 @@ func (m *Member) Owes() bool {
 }
 
 // Congested reports whether the member's client has so many writes under way that its pipelines should wait for their own.
+// Requests across slots do not count, since they wait unsent in a window of their own.
 func (m *Member) Congested() bool {
 	w := m.writer()
-	return w.underWay.Load() > max(w.mostUnderWay.Load(), leastBacklog)
+	return w.underWay.Load()-w.inSpans.Load() > max(w.mostUnderWay.Load(), leastBacklog)
 }
 
 // CountReads is told of the member's reads.

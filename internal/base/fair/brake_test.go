@@ -50,6 +50,9 @@ type caller struct {
 	// each is how many more are wanted every millisecond. A closed loop also wants one for each that commits.
 	each   atomic.Int64
 	closed atomic.Bool
+	// limit, unless zero, is its user's writes a second. Those that it has made are paid for at paidAt.
+	limit  atomic.Int64
+	paidAt time.Time
 }
 
 // connect starts a caller, each of whose writes comes with so many reads.
@@ -69,14 +72,29 @@ func (n *model) connect(id ClientID, reads int64) *caller {
 	return w
 }
 
+// allow returns how many of some writes are within the limit.
+func (w *caller) allow(writes int64) int64 {
+	if w.limit.Load() == 0 {
+		return writes
+	}
+	each, saved := time.Second/time.Duration(w.limit.Load()), min(time.Since(w.paidAt), time.Second/4)
+	allowed := min(writes, int64(saved/each))
+	w.paidAt = time.Now().Add(time.Duration(allowed)*each - saved)
+	return allowed
+}
+
 func (n *model) send(w *caller, m *Member, writes int64, reads int64) {
 	w.wanted.Add(-writes)
+	allowed := w.allow(writes)
 	n.demanded.Add(writes * (n.trueCost.Load() + reads*int64(time.Microsecond)))
 	underWay, latency := n.Begin(m, int(writes)), max(time.Duration(n.underWay.Add(writes))*writeCost, time.Duration(n.sync.Load()))
 	n.running.Go(func() {
 		time.Sleep(latency)
 		n.Committed(latency)
-		for range writes {
+		for i := range writes {
+			if i >= allowed {
+				underWay.Refused()
+			}
 			underWay.End()
 		}
 		n.underWay.Add(-writes)
@@ -147,17 +165,17 @@ func TestFloodsAreSlowedOnlyWhileSomebodyElseIsAtWork(t *testing.T) {
 	})
 }
 
-func TestAFloodKeepsWhatLeavesHeadroomAndAboutAThirdBesideASmallSale(t *testing.T) {
+func TestAFloodKeepsWhatLeavesHeadroomAndIsNeverStopped(t *testing.T) {
 	inModel(t, func(t *testing.T, n *model) {
 		n.sell(ann, 1000, 0)
 		bots := n.flood(annsNeighbour)
 		n.trueCost.Store(int64(writeCost))
 		expectRate(t, "with processors to spare, a flood", bots, modelPeak*90/100, 2*modelPeak)
 		n.behind.Store(true)
-		expectRate(t, "with the disks behind, it", bots, modelPeak*29/100, modelPeak*35/100)
+		expectRate(t, "with the disks behind, it", bots, 3*leastRate, modelPeak/50)
 		n.behind.Store(false)
 		n.trueCost.Store(int64(100 * writeCost))
-		expectRate(t, "with no processors to spare, it", bots, modelPeak*29/100, modelPeak*35/100)
+		expectRate(t, "with no processors to spare, it", bots, 3*leastRate, modelPeak/50)
 	})
 }
 
@@ -243,6 +261,51 @@ func TestAClientThatHasFloodedGetsBackToItsOwnPaceOrItsSiblings(t *testing.T) {
 			expectRate(t, "after its flood, a sale", other, 19_500, 20_500)
 		})
 	}
+}
+
+func TestAClientFarOverItsUsersLimitIsAFloodWhateverElseItDoes(t *testing.T) {
+	inModel(t, func(t *testing.T, n *model) {
+		n.busySale()
+		n.failedOverAt.Store(time.Now().Add(time.Hour).UnixNano())
+		bots := n.connect(annsNeighbour, 6)
+		bots.limit.Store(1000)
+		bots.closed.Store(true)
+		bots.wanted.Store(2000)
+		time.Sleep(time.Second)
+		expectRate(t, "with six reads to each write, just after an election, it", bots, 1, modelPeak/20)
+	})
+}
+
+func TestASaleThatIsUpToTwiceOverItsLimitGetsItsRefusalsAtOnce(t *testing.T) {
+	for _, limit := range []int64{14_000, 9000} {
+		inModel(t, func(t *testing.T, n *model) {
+			n.busySale()
+			sale := n.sell(annsNeighbour, 16_000, 0)
+			sale.limit.Store(limit)
+			expectRate(t, "with those that are refused, it", sale, 15_800, 16_200)
+		})
+	}
+}
+
+func TestRequestsAcrossSlotsMakeAFloodButHoldNoPipelineBack(t *testing.T) {
+	inModel(t, func(t *testing.T, n *model) {
+		n.sell(ann, 1000, 0)
+		m := n.rota.Join(annsNeighbour)
+		var spans []Writes
+		for range 400 {
+			spans = append(spans, n.BeginSpan(m, 7))
+			time.Sleep(time.Millisecond)
+		}
+		if n.Slowed() != 1 || m.Congested() {
+			t.Errorf("%d clients are slowed; congested: %v", n.Slowed(), m.Congested())
+		}
+		for _, s := range spans {
+			s.End()
+		}
+		if w := m.writer(); w.underWay.Load() != 0 || w.inSpans.Load() != 0 {
+			t.Errorf("%d writes are left under way, %d of them in spans", w.underWay.Load(), w.inSpans.Load())
+		}
+	})
 }
 
 func TestAFloodThatHasStoppedIsForgotten(t *testing.T) {

@@ -27,7 +27,9 @@ type headroom struct {
 
 const (
 	// mostDemand is the share of the processors beyond which requests begin to queue for them.
-	mostDemand = 0.6
+	mostDemand = 0.5
+	// A wait for a core counts waitWeight times, since it shows that the process has fewer than it believes.
+	waitWeight = 2
 	// leastRate, for each processor, is the floods' even if the others leave no headroom.
 	leastRate = 256
 )
@@ -68,7 +70,7 @@ func processDemand() (total time.Duration) {
 		var ran, waited time.Duration
 		stat, _ := os.ReadFile("/proc/self/task/" + thread.Name() + "/schedstat")
 		fmt.Sscan(string(stat), &ran, &waited)
-		total += ran + waited
+		total += ran + waitWeight*waited
 	}
 	return total
 }

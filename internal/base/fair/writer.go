@@ -9,11 +9,12 @@ import (
 //
 // A flood is not whoever uses the most, since that is usually the sale. It is a client that mostly writes, keeps a backlog of
 // writes, and goes far beyond any pace that it has kept without one. Whoever is slowed gets a backlog, so a mistake
-// would last, and each doubt is settled in the client's favour.
+// would last, and each doubt is settled in the client's favour. There is none about a client that keeps sending what its
+// user's limits refuse.
 type writer struct {
 	user *share
-	// reads is since the last review. Beyond mostUnderWay, the client's writes would take too long.
-	underWay, reads, mostUnderWay atomic.Int64
+	// reads and refusals are since the last review, and inSpans is a part of underWay. Beyond mostUnderWay, the client's writes would take too long.
+	underWay, inSpans, reads, refusals, mostUnderWay atomic.Int64
 	// gate is held by the one connection that waits for credit. The others wait for the gate, in order.
 	gate chan struct{}
 
@@ -23,6 +24,8 @@ type writer struct {
 	// finishing is the rate at which its writes have lately ended, and wasUnderWay is underWay as of the last review.
 	finishing   float64
 	wasUnderWay int64
+	// Of that, it has lately had refused turned down for a limit, and taken is the rest.
+	refused, taken float64
 	// pace is its rate while it had no strikes, as an average over pacedFor.
 	pace     float64
 	pacedFor time.Duration
@@ -76,6 +79,8 @@ func (w *writer) earn(rate float64, now time.Duration) {
 func (w *writer) endPeriod(passed time.Duration) {
 	underWay := w.underWay.Load()
 	w.finishing = average(w.finishing, int(w.wasUnderWay-underWay)+w.writes, passed, longestBacklog)
+	w.refused = average(w.refused, int(w.refusals.Swap(0)), passed, longestBacklog)
+	w.taken = max(w.finishing-w.refused, 0)
 	w.wasUnderWay = underWay
 	w.mostUnderWay.Store(int64(w.finishing * longestBacklog.Seconds()))
 	if w.mostlyReads = w.reads.Swap(0) > int64(readsForEachWrite*w.writes); w.mostlyReads {
@@ -83,9 +88,14 @@ func (w *writer) endPeriod(passed time.Duration) {
 	}
 }
 
-// judge is told by what share of the usual backlog the period's was over that, or under it. It returns the period's rate, and begins the next.
-func (w *writer) judge(passed time.Duration, excess float64) (rate float64) {
+// isOverLimit reports whether the client sends much more than its user is allowed. It may still send overPace times that.
+func (w *writer) isOverLimit() bool { return w.refused > max(w.taken/2, leastRate) }
+
+// judge is told by what share of the usual backlog the period's was over that, or under it. It begins the next.
+func (w *writer) judge(passed time.Duration, excess float64) {
 	switch {
+	case w.isOverLimit():
+		w.strikes = mostStrikes
 	case w.mostlyReads || !w.flood && excess < 0:
 		w.strikes += times(excess, passed)
 	case w.flood && (w.held || excess > 0):
@@ -107,8 +117,7 @@ func (w *writer) judge(passed time.Duration, excess float64) (rate float64) {
 		w.pacedFor = min(max(w.pacedFor, recentOver)+passed, paceOver)
 		w.pace = average(w.pace, w.writes, passed, w.pacedFor)
 	}
-	rate, w.period = float64(w.writes)/passed.Seconds(), period{}
-	return rate
+	w.period = period{}
 }
 
 // average moves a rate that spans some time towards that of the latest period.

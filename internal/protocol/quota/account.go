@@ -2,6 +2,7 @@ package quota
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -53,6 +54,9 @@ func (a *Account) renew(u User, k *Keyspace, o owner, shared bool) {
 		OverShare:  fmt.Sprintf("user %s has most of a node's room, and the rest is kept for other users; delete some of its keys, or give the cluster more room. %s", u.Name, stillWork),
 	}
 }
+
+// IsRefusal reports whether the text of an error is one that Refuse has returned.
+func IsRefusal(text string) bool { return strings.HasPrefix(text, "user ") }
 
 func mebibytes(bytes int64) string { return fmt.Sprintf("%.6g MiB", float64(bytes)/(1<<20)) }
 

@@ -12,6 +12,9 @@ import (
 // spanCopies is how often a request's arguments are held while it is coordinated, and spanBytes about what each of its steps takes.
 const spanCopies, spanBytes = 3, 1 << 10
 
+// usualSlots bounds for how many a request counts at the brake. Each takes two writes.
+const usualSlots = 3
+
 // span forwards the call in hand, whose keys are in several slots.
 func (g *forwarder) span() *wire.Error {
 	c := g.conn
@@ -30,6 +33,9 @@ func (g *forwarder) span() *wire.Error {
 	f.coordination = coordination + f.Uses.Bytes()
 	f.request.cost += f.coordination
 	room := c.keepPlace(&f.request)
+	if f.Writes {
+		f.request.underWay = c.budget.brake.BeginSpan(c.budget.member, 1+2*min(len(request.Clauses), usualSlots))
+	}
 	g.upstream.Span(f, request, several)
 	c.budget.member.Charge(perReplyPacket * spanCopies)
 	if !room {

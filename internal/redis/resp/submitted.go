@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -68,12 +69,21 @@ func (s *submitted) init() {
 		if a, isScripted := s.op.body.(*attempt); isScripted {
 			a.decide(answered)
 		}
+		if s.isOverQuota() {
+			s.underWay.Refused()
+		}
 		s.underWay.End()
 		s.underWay = fair.Writes{}
 		s.op.body = nil // A script's draft has values that may since have been replaced.
 		s.conn.outstanding.near(s.Slot).Add(-1)
 		s.conn.replies.finished(s)
 	}
+}
+
+// isOverQuota reports whether a limit of its user's has refused the request. A gateway has only the node's error to go by.
+func (s *submitted) isOverQuota() bool {
+	err := s.op.err
+	return s.outcome == kv.OverQuota || err != nil && err.Code == wire.OutOfMemory && quota.IsRefusal(err.Text)
 }
 
 // fill makes s stand for the connection's request in hand.

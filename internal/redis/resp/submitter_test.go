@@ -72,7 +72,8 @@ func TestAFloodsPipelinesAreSlowedBesideASaleAndStayInOrder(t *testing.T) {
 			}
 			alone := started()
 			count(1, "fan", 10)
-			if beside := started(); beside > alone*2/3 || beside < alone/8 {
+			// The sale starts 100 of them. With the disks behind, the flood has only the least rate, which makes 50.
+			if beside := started(); beside > alone/8 || beside < 150 {
 				t.Errorf("%d writes started beside the sale, and %d before", beside, alone)
 			}
 		})

@@ -188,7 +188,7 @@ func groupStatus(s recorder.Standing, lag recorder.Lag) GroupStatus {
 	g := GroupStatus{Name: s.Name, Pending: s.Pending, Lag: lag.Entries, LagSeconds: lag.Age.Seconds(), Used: lag.Used, Gap: s.Lost || lag.Trimmed}
 	switch {
 	case s.Lost:
-		g.Warning = "has a GAP, since the cluster has lost data; its readers get FEEDGAP until XGROUP SETID"
+		g.Warning = "has a GAP, since the cluster has lost data or been restored; its readers get FEEDGAP until XGROUP SETID"
 	case lag.Trimmed:
 		g.Warning = "has a GAP, since entries that it had not acknowledged were trimmed; its readers get FEEDGAP until XGROUP SETID"
 	case lag.Used >= 0.5:

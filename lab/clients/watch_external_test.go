@@ -19,19 +19,24 @@ func init() {
 
 func scriptListener(interpreter, script string) listener {
 	return func(ctx context.Context, t *testing.T, addr, channel string, messages chan<- string) {
-		cmd := exec.CommandContext(ctx, interpreter, script, addr, channel)
-		cmd.Stderr = os.Stderr
-		output, err := cmd.StdoutPipe()
-		devtest.Must(t, err)
-		devtest.Must(t, cmd.Start())
-		t.Cleanup(func() { cmd.Wait() })
-		go func() {
-			for lines := bufio.NewScanner(output); lines.Scan(); {
-				select {
-				case messages <- lines.Text():
-				case <-ctx.Done():
-				}
-			}
-		}()
+		passLines(ctx, t, messages, interpreter, script, addr, channel)
 	}
+}
+
+// passLines starts a program, and hands over what it prints until ctx ends.
+func passLines(ctx context.Context, t *testing.T, to chan<- string, command ...string) {
+	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+	cmd.Stderr = os.Stderr
+	output, err := cmd.StdoutPipe()
+	devtest.Must(t, err)
+	devtest.Must(t, cmd.Start())
+	t.Cleanup(func() { cmd.Wait() })
+	go func() {
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			select {
+			case to <- lines.Text():
+			case <-ctx.Done():
+			}
+		}
+	}()
 }

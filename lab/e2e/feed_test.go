@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -160,6 +161,13 @@ func TestAFeedTellsEveryChangeWithItsCauseAndItsRequest(t *testing.T) {
 	restored.connect()
 	restored.expect("DBSIZE", "9")
 	restored.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "NOGROUP")
+	restored.until("the restored feed records", func() bool { return restored.status().Recording == restored.status().Ensembles })
+	restored.expect("XGROUP CREATE feed:seats g $", "OK")
+	restored.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "FEEDGAP")
+	restored.do("XGROUP SETID feed:seats g 0", "SET hall:new 1")
+	if got := told(restored.read("c", ">", 0), "key"); !slices.Equal(got, []string{"hall:new"}) {
+		t.Errorf("the restored feed has %q", got)
+	}
 
 	f.do("XGROUP SETID feed:seats g 0")
 	if again := history(len(want)); !slices.EqualFunc(all, again, func(a, b redis.XMessage) bool { return a.ID == b.ID && maps.Equal(a.Values, b.Values) }) {
@@ -294,6 +302,38 @@ func TestAGroupGetsAnErrorAfterALossOfData(t *testing.T) {
 	}
 	if !created["OK"] || !created["BU"] {
 		t.Errorf("the loss should take some groups and leave others, but XGROUP CREATE gives only %v", created)
+	}
+}
+
+func TestAFeedsReadersAreHeldToTheirPrefixesAndRoles(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, devcluster.Config{Nodes: 1, Ensembles: 4, Credentials: newCredentials(t)})
+	s.run("feed add seats --prefix hall: --max-memory 1MB")
+	gateway := devtest.Gateway(t, s.Cluster)
+	user := func(name, rights string) *redis.Client {
+		options := &redis.Options{Addr: gateway.Addr, Username: name, Password: s.run("user add " + name + " " + rights)}
+		c := redis.NewClient(options)
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	shop, finance, search, tenant := user("shop", "--role write"), user("finance", "--role read --prefix hall:"), user("search", "--role read"), user("tenant", "--role write --prefix hall:a")
+	for _, step := range []struct {
+		who           *redis.Client
+		command, want string
+	}{
+		{finance, "XGROUP CREATE feed:seats own $", "^OK"}, {shop, "XGROUP CREATE feed:seats shops $", "^OK"}, {tenant, "XGROUP CREATE feed:seats mine $", "^NOPERM"},
+		{shop, "CAS.DO secret SET hall:b sold", `^\[1`}, {shop, "XREADGROUP GROUP shops c STREAMS feed:seats >", "hall:b .* request secret cause"},
+		{tenant, "XREADGROUP GROUP own c STREAMS feed:seats >", "^NOPERM"}, {tenant, "XPENDING feed:seats shops", "^NOPERM"},
+		{search, "XREADGROUP GROUP own c STREAMS feed:seats >", "^NOPERM"}, {search, "XACK feed:seats shops 1-1", "^NOPERM"}, {search, "XGROUP DESTROY feed:seats own", "^NOPERM"},
+		{finance, "XREADGROUP GROUP own c STREAMS feed:seats >", "hall:b .* request  cause"}, {shop, "XGROUP DESTROY feed:seats own", "^1"},
+	} {
+		reply, err := s.do(step.who, "%s", step.command).Result()
+		if err != nil {
+			reply = err
+		}
+		if got := fmt.Sprint(reply); !regexp.MustCompile(step.want).MatchString(got) {
+			t.Errorf("%s gets %s for %s", step.who.Options().Username, got, step.command)
+		}
 	}
 }
 

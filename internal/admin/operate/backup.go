@@ -48,7 +48,9 @@ func describeCluster(ctx context.Context, o Operator) (*admin.Transfer, *backup.
 	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers, Closed: cluster.Closed}
 	m.Settings = &backup.Settings{Lease: cluster.Lease, HealAfter: cluster.HealAfter, ResumeAfter: cluster.ResumeAfter, ResumeWithMajority: cluster.ResumeWithMajority, Version: cluster.Version}
 	m.Settings.Generation, m.Settings.Zoning = cluster.Generation, cluster.Zoning
-	m.Users, err = o.usersToSave(ctx)
+	if m.Users, err = o.usersToSave(ctx); err == nil {
+		m.Feeds, err = o.feedsToSave(ctx)
+	}
 	return cluster, m, err
 }
 

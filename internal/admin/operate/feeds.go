@@ -11,6 +11,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/feed"
 )
 
@@ -73,6 +75,29 @@ func (o Operator) ListFeeds(ctx context.Context, asJSON bool) error {
 		o.say("There are no feeds.")
 	}
 	o.printFeeds(list)
+	return nil
+}
+
+func (o Operator) feedsToSave(ctx context.Context) (saved []backup.Feed, err error) {
+	list, err := o.feeds(ctx)
+	for _, f := range list {
+		saved = append(saved, backup.Feed(f.Feed))
+	}
+	return saved, err
+}
+
+// restoreFeeds is safe to repeat. A feed for which there is no room does not hold up the sale.
+func (o Operator) restoreFeeds(ctx context.Context, saved []backup.Feed, id uint64) error {
+	for _, f := range saved {
+		switch _, err := o.do(ctx, admin.Command{Verb: admin.AddFeed, Feed: admin.Feed(f), Backup: id}); {
+		case rpc.Refused(err):
+			o.say("WARNING: feed %s is NOT restored: %v.", f.Name, err)
+		case err != nil:
+			return err
+		default:
+			o.say("Feed %s starts empty. Each of its groups gets FEEDGAP until XGROUP SETID.", f.Name)
+		}
+	}
 	return nil
 }
 

@@ -81,6 +81,9 @@ func (o Operator) Restore(ctx context.Context, dir string, options RestoreOption
 		err = o.restoreUsers(ctx, b.Users)
 	}
 	if err == nil {
+		err = o.restoreFeeds(ctx, b.Feeds, b.ID())
+	}
+	if err == nil {
 		_, err = o.do(ctx, admin.Command{Verb: admin.FinishRestore, Backup: b.ID()})
 	}
 	if err != nil {

@@ -20,7 +20,7 @@ type Feed struct {
 	Keep     time.Duration
 	// MaxMemory is what each node reserves for the entries of all its peers.
 	MaxMemory int64
-	// Generation is the latest that any ensemble had when the feed was added.
+	// Generation is the latest that any ensemble had when the feed was added, or zero if it was added before a restore.
 	Generation uint32
 }
 

@@ -20,7 +20,8 @@ const (
 )
 
 // AddFeed starts a feed, or changes how much one keeps. Its ID and Generation are filled in here.
-func AddFeed(f meta.Feed) Command {
+// A feed that is restored counts as older than the restore, so that its readers are told of their gap.
+func AddFeed(f meta.Feed, restored bool) Command {
 	f.Prefixes = slices.Compact(slices.Sorted(slices.Values(f.Prefixes)))
 	return func(s *meta.State) ([]meta.Record, error) {
 		if err := checkFeed(f); err != nil {
@@ -32,7 +33,9 @@ func AddFeed(f meta.Feed) Command {
 		case at < 0 && len(list) == meta.MaxFeeds:
 			return nil, fmt.Errorf("there are %d feeds, which is the most; one feed may have several prefixes, and several groups of readers", meta.MaxFeeds)
 		case at < 0:
-			f.ID, f.Generation = (uint64(max(s.Revision, s.Cluster.Revision))+1)*meta.MaxFeeds, s.Generation()
+			if f.ID = (uint64(max(s.Revision, s.Cluster.Revision)) + 1) * meta.MaxFeeds; !restored {
+				f.Generation = s.Generation()
+			}
 			for slices.ContainsFunc(list, func(other meta.Feed) bool { return other.ID%meta.MaxFeeds == f.ID%meta.MaxFeeds }) {
 				f.ID++
 			}

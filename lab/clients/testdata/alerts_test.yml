@@ -71,3 +71,22 @@ tests:
           - {labels: '{}', value: 1}
       - expr: *unfinalized
         eval_time: 6h
+
+  - name: a group warns when it has used half of its feed, and pages at a gap
+    interval: 1m
+    input_series:
+      - {series: 'tutti_feed_lag_ratio{feed="seats", group="prompt"}', values: 0.01 0.4 0.01}
+      - {series: 'tutti_feed_lag_ratio{feed="seats", group="stopped"}', values: 0.2 0.6 1}
+      - {series: 'tutti_feed_gap{feed="seats", group="stopped"}', values: 0 0 1}
+    promql_expr_test:
+      - expr: &feeds count by (group, severity) (ALERTS{alertname=~"TuttiFeed.*", alertstate="firing"})
+        eval_time: 0m
+      - expr: *feeds
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{group="stopped", severity="warning"}', value: 1}
+      - expr: *feeds
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{group="stopped", severity="warning"}', value: 1}
+          - {labels: '{group="stopped", severity="page"}', value: 1}

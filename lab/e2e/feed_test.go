@@ -305,6 +305,35 @@ func TestAGroupGetsAnErrorAfterALossOfData(t *testing.T) {
 	}
 }
 
+func TestAReaderIsNotToldThatItIsUpToDateWhileAnEnsembleIsDown(t *testing.T) {
+	f := startFed(t, devcluster.Config{Nodes: 3, Peers: 1, Ensembles: 12}, "--max-memory 4MB")
+	c := dialWith(t, client.Options{Addrs: f.Address()})
+	away := slices.DeleteFunc(slices.Clone(f.Nodes()), func(n *devcluster.Node) bool { return n.Addr == c.Leader(seats) })[0]
+	keyAt := func(onAway bool) string {
+		for i := 0; ; i++ {
+			if key := fmt.Sprint("hall:", i); (c.Leader(key) == away.Addr) == onAway {
+				return key
+			}
+		}
+	}
+	far, near := keyAt(true), keyAt(false)
+	f.read("c", ">", 0)
+	f.do("SET " + far + " 1")
+	away.Freeze()
+	for range 3 {
+		f.do("SET " + near + " 1")
+		got := f.read("c", ">", 0)
+		if f.ack(got...); !slices.Equal(told(got, "key"), []string{near}) {
+			t.Errorf("beside an ensemble that is down, the reader gets %v", got)
+		}
+	}
+	if err := f.stock.Do(f.ctx, "XREADGROUP", "GROUP", "g", "c", "BLOCK", 50, "STREAMS", seats, ">").Err(); !redis.HasErrorPrefix(err, "NOTAPPLIED") {
+		t.Errorf("with nothing to deliver, the reader gets %v", err)
+	}
+	away.Thaw()
+	f.expect("XREADGROUP GROUP g c BLOCK 0 STREAMS feed:seats >", "[[feed:seats [[")
+}
+
 func TestAFeedsReadersAreHeldToTheirPrefixesAndRoles(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t, devcluster.Config{Nodes: 1, Ensembles: 4, Credentials: newCredentials(t)})

@@ -10,7 +10,7 @@ import (
 // that of the write already. Only a request settles marks, so the transaction that ran last is the one that tells their fates.
 func (l *leadership) record(seq table.Seq, changes []table.Entry) []table.Entry {
 	p, env := l.peer, l.peer.env
-	w := recorder.Write{Keys: &p.Keys, Horizon: l.expiry.horizon, Seq: seq, Now: l.shownTimes(env.Instant),
+	w := recorder.Write{Keys: &p.Keys, Horizon: l.expiry.horizon, Seq: seq, Now: p.times(env.Instant),
 		Applied: kv.Raw{Txn: &env.txn}.Applied(), Tips: env.Tips, Ensemble: p.id}
 	return l.recorder.Record(&w, changes, &env.recording)
 }

@@ -18,8 +18,7 @@ type Write struct {
 	Keys    *table.Table
 	Horizon *table.Horizon
 	Seq     table.Seq
-	// Now must have a time of day, if only a guess.
-	Now table.Times
+	Now     table.Times
 	// Applied has the ids of the parts that it applies. Any other mark that it takes away is released.
 	Applied [][]byte
 	// Tips is the node's.
@@ -48,8 +47,13 @@ func (r *Recorder) Record(w *Write, changes []table.Entry, s *Scratch) []table.E
 	if s.bytes = s.bytes[:0]; cap(s.bytes) > worthKeeping {
 		*s = Scratch{}
 	}
-	own := changes
+	own, knowsTime := changes, w.Now.Wall != 0
 	for i := range r.feeds {
+		if !knowsTime {
+			// A guess by the system clock could be years ahead, and no later entry could then have an earlier time.
+			shelf, _ := shelfIn(w.Keys, r.feeds[i].ID)
+			w.Now.Wall = table.Wall(shelf.Newest*1000) + table.Wall(w.Now.Elapsed-shelf.newestAt)
+		}
 		for j := range own {
 			if change := &own[j]; r.feeds[i].Covers(change.Key) && !table.IsReserved(change.Key) {
 				s.noted = w.note(s.noted, change)
@@ -145,7 +149,10 @@ func nameRequest(noted []feed.Change, changes []table.Entry) {
 // shelve appends the pages of what has been noted, and the feed's new shelf.
 func (s *Scratch) shelve(w *Write, id uint64, changes []table.Entry) []table.Entry {
 	shelf, _ := shelfIn(w.Keys, id)
-	if shelf.Newest = max(shelf.Newest, milliseconds(w.Now.Wall)); shelf.First == shelf.Next {
+	if now := milliseconds(w.Now.Wall); now > shelf.Newest {
+		shelf.Newest, shelf.newestAt = now, w.Now.Elapsed
+	}
+	if shelf.First == shelf.Next {
 		shelf.Oldest = shelf.Newest
 	}
 	for rest := s.noted; len(rest) > 0; {

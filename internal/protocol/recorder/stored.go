@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -49,8 +50,10 @@ type Shelf struct {
 	First, Next uint64
 	// Bytes is the memory that the pages need.
 	Bytes int64
-	// Oldest is the time of entry First, if there is one, and Newest that of the last entry ever. Times never fall.
+	// Oldest is the time of entry First, if there is one, and Newest that of the last entry or else of the shelf's making. Times never fall.
 	Oldest, Newest uint64
+	// newestAt is what the elapsed clock showed at Newest.
+	newestAt elapsed.Time
 }
 
 func shelfName(b []byte, feed uint64) []byte {
@@ -59,12 +62,12 @@ func shelfName(b []byte, feed uint64) []byte {
 
 func readShelf(e *table.Entry) Shelf {
 	r := e.Fields()
-	return Shelf{r.Uint(), r.Uint(), r.Int(), r.Uint(), r.Uint()}
+	return Shelf{r.Uint(), r.Uint(), r.Int(), r.Uint(), r.Uint(), elapsed.Time(r.Int())}
 }
 
 func (s Shelf) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(append(b, byte(table.FeedForm)), s.First), s.Next)
-	return codec.AppendUint(codec.AppendUint(codec.AppendInt(b, s.Bytes), s.Oldest), s.Newest)
+	return codec.AppendInt(codec.AppendUint(codec.AppendUint(codec.AppendInt(b, s.Bytes), s.Oldest), s.Newest), s.newestAt)
 }
 
 // nameBytes is room for the name of a shelf or of a page.

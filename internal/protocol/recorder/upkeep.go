@@ -197,7 +197,7 @@ func (c *catalog) adopt(tx kv.Raw, settings *meta.Cluster) {
 	}
 	for _, f := range feeds {
 		if name := shelfName(nil, f.ID); load(tx, name).Deletes() {
-			tx.Change(hidden(name, Shelf{}.append(nil), tx.Basis().Next))
+			tx.Change(hidden(name, Shelf{Newest: milliseconds(tx.Now()), newestAt: tx.Basis().Now.Elapsed}.append(nil), tx.Basis().Next))
 		}
 	}
 	c.revision, c.feeds = settings.Revision, feeds

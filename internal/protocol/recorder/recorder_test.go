@@ -1,0 +1,167 @@
+package recorder
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/feed"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// leader is an ensemble that commits each write at once.
+type leader struct {
+	keys table.Table
+	seq  table.Seq
+	now  table.Times
+	Recorder
+}
+
+var seats = meta.Feed{ID: 8, Name: "seats", Prefixes: []string{"s"}, Keep: time.Hour, MaxMemory: 100_000}
+
+func settings(revision meta.Revision, feeds ...meta.Feed) *meta.Cluster {
+	return &meta.Cluster{Revision: revision, Feeds: meta.FeedsOf(feeds)}
+}
+
+func newLeader() *leader {
+	l := &leader{now: table.Times{Wall: 1e15, Elapsed: 1e6}}
+	l.finish(&adoption{settings: settings(5, seats)})
+	return l
+}
+
+func (l *leader) write(applied [][]byte, changes ...table.Entry) {
+	l.seq++
+	w := Write{Keys: &l.keys, Horizon: l.keys.Horizon(), Seq: l.seq, Now: l.now, Applied: applied}
+	for _, e := range l.Record(&w, changes, new(Scratch)) {
+		l.keys.Apply(e)
+	}
+}
+
+func (l *leader) set(key, value string) {
+	l.write(nil, table.Entry{Key: []byte(key), Value: []byte(value), Version: l.seq + 1})
+}
+
+func (l *leader) run(op kv.Op) {
+	tx := new(kv.Txn)
+	tx.Begin(kv.Basis{Keys: &l.keys, Settled: true, Committed: l.seq, Next: l.seq + 1, Now: l.now})
+	if op.Run(tx); len(tx.Changes()) > 0 {
+		l.write(nil, tx.Changes()...)
+	}
+}
+
+func (l *leader) finish(task Task) {
+	for l.run(task); !task.Done(); {
+		l.run(task)
+	}
+}
+
+func (l *leader) read(from uint64) (told []string) {
+	r := &Reading{Question: feed.Question{Feed: seats.ID, Bytes: feed.MaxBytes}, Span: feed.Span{From: from, Count: feed.MaxCount}}
+	l.run(r)
+	r.Keep(true)
+	for _, news := range r.Answer.News {
+		for _, e := range news.Entries {
+			told = append(told, strings.Join(strings.Fields(fmt.Sprintf("%v %s %s", e.Cause, e.Value, e.Request)), " "))
+		}
+	}
+	return told
+}
+
+// In each case the timers have ended while the key was marked.
+func TestAMarkedKeyIsRecordedByItsFate(t *testing.T) {
+	key, id := []byte("seat"), []byte("part")
+	absent := table.Entry{Key: key}
+	hold := table.Entry{Key: key, Value: []byte("hold"), Version: 2, Expiry: table.Duration(2e6)}
+	sold := table.Entry{Key: key, Value: []byte("sold"), Version: 3}
+	for name, c := range map[string]struct {
+		base, intent, result table.Entry
+		applied              bool
+		want                 []string
+	}{
+		"confirm applied":  {hold, sold, sold, true, []string{"set sold order"}},
+		"confirm released": {hold, sold, absent, false, []string{"expired"}},
+		"delete applied":   {hold, absent, absent, true, []string{"deleted order"}},
+		"delete released":  {hold, absent, absent, false, []string{"expired"}},
+		"hold applied":     {absent, hold, absent, true, []string{"set hold order", "expired"}},
+		"hold released":    {absent, hold, absent, false, nil},
+		"refund released":  {sold, absent, sold, false, nil},
+	} {
+		l := newLeader()
+		l.write(nil, c.base)
+		before := uint64(len(l.read(0)))
+		note := basket.PartNote{RequestKey: []byte("order")}.Append(nil)
+		part := table.Entry{Key: table.HiddenName(table.PartForm, id), Value: append([]byte{byte(table.PartForm), byte(len(note))}, note...), Version: 3, Kind: table.Marked}
+		l.write(nil, table.Mark{Base: c.base, Writer: id, Intent: c.intent}.Entry(3), part)
+		l.now.Elapsed = 9e6
+		l.write(nil, l.keys.Horizon().Advanced(l.now, l.seq+1))
+		l.write(map[bool][][]byte{true: {id}}[c.applied], table.Entry{Key: part.Key}, c.result)
+		if got := l.read(before); !slices.Equal(got, c.want) {
+			t.Errorf("%s: the feed has %q, not %q", name, got, c.want)
+		}
+	}
+}
+
+func TestALargeWriteCanBeReadFromAnyEntry(t *testing.T) {
+	l := newLeader()
+	var changes []table.Entry
+	var want []string
+	for i := range 100 {
+		value := fmt.Sprint(i, strings.Repeat("x", i/90*pageBytes))
+		changes, want = append(changes, table.Entry{Key: fmt.Append(nil, "s", i), Value: []byte(value), Version: 2}), append(want, "set "+value)
+	}
+	l.write(nil, changes...)
+	for from := range want {
+		if !slices.Equal(l.read(uint64(from)), want[from:]) {
+			t.Fatalf("the entries from %d on differ", from)
+		}
+	}
+}
+
+func TestALeaderWithOldMetadataEndsNoFeed(t *testing.T) {
+	l := newLeader()
+	l.finish(&adoption{settings: settings(4)})
+	if l.set("seat", "sold"); len(l.read(0)) != 1 {
+		t.Error("settings from before the feed have ended it")
+	}
+	l.run(&Step{Order: feed.Order{Verb: feed.Create, Feed: seats.Name, Group: "g", Life: feed.Life{Feed: seats.ID}, Cursors: []feed.Cursor{{Next: 1}}}, Ensembles: 1})
+	if l.finish(&adoption{settings: settings(6)}); l.keys.Len() != 1 || l.keys.Records().Feeds != 0 {
+		t.Errorf("a removed feed leaves %d entries", l.keys.Len()-1)
+	}
+}
+
+func TestAFullFeedLosesTheOldestEntriesOnItsNode(t *testing.T) {
+	quiet, busy := newLeader(), newLeader()
+	fill := func(l *leader, count int, gap time.Duration) {
+		for range count {
+			l.set("seat", strings.Repeat("x", 100))
+			quiet.now.Wall += table.Wall(gap.Microseconds())
+			busy.now = quiet.now
+		}
+	}
+	// A node may need several surveys, since an even pace is a poor guess here.
+	fill(busy, 1, time.Minute)
+	fill(quiet, 200, time.Second)
+	fill(busy, 350, time.Millisecond)
+	var survey *Survey
+	for chores := 1; chores > 0; {
+		survey = NewSurvey(settings(5, seats))
+		for id, l := range []*leader{quiet, busy} {
+			survey.Add(quorum.EnsembleID(id), &l.keys, true, l.seq)
+		}
+		all := survey.Chores(busy.now.Wall)
+		for _, chore := range all {
+			[]*leader{quiet, busy}[chore.Ensemble].finish(chore.Task)
+		}
+		chores = len(all)
+	}
+	stocks := survey.Stocks[0]
+	if total := BytesSince(stocks, 0); total > seats.MaxMemory || total < seats.MaxMemory*3/4 || stocks[1].First != 1 || stocks[0].First == 0 {
+		t.Errorf("the shelves are %+v", stocks)
+	}
+}

@@ -26,6 +26,8 @@ var zoneBugs = []mutant{
 		[]edit{{"protocol/root", "r.now < last.until &&", "false &&"}}},
 	{"hot-ensembles-keep-their-members", "a hot leader looks no further than its followers, of which its zone has one at most",
 		[]edit{{"protocol/core", "s.seekRelief()", ""}}},
+	{"leader-leaves-its-zone-during-a-copy", "a leader that is being replaced within its zone hands over to another zone meanwhile",
+		[]edit{{"protocol/ensemble", "keepsToZone && !state", "keepsToZone && false && !state"}}},
 	{"hottest-returns-first", "a node that wakes gets its hottest leaderships first",
 		[]edit{{"protocol/core", "cmp.Compare(a.heat.Peak(), b.heat.Peak())", "cmp.Compare(b.heat.Peak(), a.heat.Peak())"}}},
 	{"busy-leaderships-return-at-once", "handovers are no slower for busy ensembles",

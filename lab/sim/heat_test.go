@@ -149,11 +149,9 @@ func TestHotEnsemblesSpreadOverTheLeadersZone(t *testing.T) {
 			s.onView = s.checkZonesOf
 			hot := s.ledBy(s.zoneNodes("a")[giver])[:8]
 			s.heatUp(7000, hot...)
-			s.pass(10 * time.Second)
+			isAstray := func(id quorum.EnsembleID) bool { return s.leader(id) != nil && s.leader(id).zone() != "a" }
+			s.require(!s.within(10*time.Second, func() bool { return slices.ContainsFunc(hot, isAstray) }), "one is led from another zone")
 			s.require(s.mostOnOneNode(hot) == 2, "a node leads %d of %d", s.mostOnOneNode(hot), len(hot))
-			for _, id := range hot {
-				s.require(s.leader(id).zone() == "a", "ensemble %d is led from another zone", id)
-			}
 			s.staysPut(20 * time.Second)
 		})
 	}

@@ -2,6 +2,7 @@ package ensemble
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -154,9 +155,11 @@ func (h *handover) chooseHeir() (quorum.NodeID, mono.Time) {
 func (h *handover) bestHeir(eligible func(quorum.NodeID) bool) quorum.NodeID {
 	p := h.lead.peer
 	var best, incoming quorum.NodeID
-	leastDoubt := mono.Never
+	leastDoubt, state := mono.Never, p.env.Meta()
+	// A sound leader does not send its clients to another zone while the member that takes its seat is still copying.
+	keepsToZone := p.env.Health.Fit && state.InLeadersZone(p.env.Self) && slices.ContainsFunc(p.View.New.Without(p.View.Old...), state.InLeadersZone)
 	for _, id := range p.succession(new(meta.Order)) {
-		if !eligible(id) {
+		if !eligible(id) || keepsToZone && !state.InLeadersZone(id) {
 			continue
 		}
 		doubt := h.doubtedUntil(id)

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"maps"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -10,18 +8,26 @@ import (
 // outageLapses is how long after its last sign an outage is forgotten, if nobody asks that ensemble any more.
 const outageLapses = 2 * time.Second
 
-// outages has the ensembles whose calls have met trouble since they last answered one. Its lock is taken last.
+// outages has the ensembles whose calls have met trouble since they last answered one. A failover notes and ends one for each
+// of many thousands of calls, just as those are in a hurry, so it has no lock. A sign that races with an answer may be lost, and comes again.
 type outages struct {
-	// some spares every answer the lock while all is well.
-	some atomic.Bool
-
-	mu         sync.Mutex
-	byEnsemble map[int]outage
-	pruneAt    instant
+	// byEnsemble is nil until the first sign.
+	byEnsemble atomic.Pointer[[]outage]
+	// lapsesAt is the instant at which all are forgotten.
+	lapsesAt atomic.Int64
 }
 
-// outage is the times of its first and latest signs.
-type outage struct{ first, latest instant }
+// outage is the instants of its first sign, and of when it is forgotten. The second is zero once it has ended.
+type outage struct{ first, lapsesAt atomic.Int64 }
+
+func (o *outages) of(table routes, slot int) *outage {
+	all := o.byEnsemble.Load()
+	if all == nil || len(*all) != len(table) {
+		all = new(make([]outage, len(table)))
+		o.byEnsemble.Store(all)
+	}
+	return &(*all)[table.ensemble(slot)]
+}
 
 // note is for a call that its leader has turned down, or does not answer.
 func (o *outages) note(c *Client, call *Call, now instant) {
@@ -29,47 +35,41 @@ func (o *outages) note(c *Client, call *Call, now instant) {
 	if call.pinned != nil || table == nil {
 		return
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.byEnsemble == nil {
-		o.byEnsemble = map[int]outage{}
+	known, lapsesAt := o.of(*table, call.slot), int64(now+outageLapses)
+	switch before := known.lapsesAt.Load(); {
+	case before == lapsesAt:
+		return
+	case before <= int64(now):
+		known.first.Store(int64(now))
 	}
-	ensemble := table.ensemble(call.slot)
-	known, goesOn := o.byEnsemble[ensemble]
-	if !goesOn || now-known.latest > outageLapses {
-		known.first = now
-	}
-	o.byEnsemble[ensemble] = outage{known.first, now}
-	o.some.Store(true)
+	known.lapsesAt.Store(lapsesAt)
+	o.lapsesAt.Store(lapsesAt)
 }
 
 // end is for a call that has been answered.
 func (o *outages) end(c *Client, call *Call, now instant) {
-	if !o.some.Load() || call.pinned != nil {
+	if int64(now) >= o.lapsesAt.Load() || call.pinned != nil {
 		return
 	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	delete(o.byEnsemble, c.routes.Load().ensemble(call.slot))
-	if now >= o.pruneAt {
-		o.pruneAt = now + outageLapses
-		maps.DeleteFunc(o.byEnsemble, func(_ int, known outage) bool { return now-known.latest > outageLapses })
+	if known := o.of(*c.routes.Load(), call.slot); known.lapsesAt.Load() != 0 {
+		known.lapsesAt.Store(0)
 	}
-	o.some.Store(len(o.byEnsemble) > 0)
 }
 
 // Outage returns a function that reports whether a slot's ensemble has been asked in vain for at least the given time.
-// It returns nil if no ensemble is in trouble. It is what `tutti gateway` uses.
+// It returns nil if no ensemble has lately been in trouble. It is what `tutti gateway` uses.
 func (c *Client) Outage(atLeast time.Duration) func(slot int) bool {
 	o := &c.sweeper.outages
-	if !o.some.Load() {
+	lapsesAt := o.lapsesAt.Load()
+	if lapsesAt == 0 {
 		return nil
 	}
 	table, now := c.routes.Load(), c.now()
+	if int64(now) >= lapsesAt {
+		return nil
+	}
 	return func(slot int) bool {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		known, goesOn := o.byEnsemble[table.ensemble(slot)]
-		return goesOn && now-known.first >= atLeast && now-known.latest <= outageLapses
+		known := o.of(*table, slot)
+		return int64(now) < known.lapsesAt.Load() && now-instant(known.first.Load()) >= atLeast
 	}
 }

@@ -40,7 +40,8 @@ func TestALeaderThatFindsAKeyMarkedEndsAnOutage(t *testing.T) {
 		c := f.dial(Options{})
 		f.nodes[0].inTurn("GET", "-TRYAGAIN x", "-TRYAGAIN undecided: x")
 		_, err := c.Do(t.Context(), "GET", "a")
-		if expect(t, err, ErrNotApplied); c.Outage(0) != nil {
+		expect(t, err, ErrNotApplied)
+		if isDown := c.Outage(0); isDown != nil && isDown(slot.Of("a")) {
 			t.Errorf("the ensemble counts as down after %v", err)
 		}
 	})

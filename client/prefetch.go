@@ -40,6 +40,15 @@ func prefetchRequest(calls []*Call, i int) {
 	}
 }
 
+// prefetchReview is for a loop that finds out where calls should go.
+func prefetchReview(calls []*Call, i int) {
+	for _, call := range upcoming(calls, i, shortTurns) {
+		if call != nil {
+			prefetch.Range(&call.kind, &call.whole)
+		}
+	}
+}
+
 // prefetchResults is for a loop that finishes calls.
 func prefetchResults(calls []*Call, i int) {
 	for _, call := range upcoming(calls, i, longTurns) {

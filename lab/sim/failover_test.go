@@ -63,6 +63,37 @@ func TestASilentLeaderIsReplacedWhenItsTermEnds(t *testing.T) {
 	}
 }
 
+func TestPeersPromiseAsSoonAsTheTermEnds(t *testing.T) {
+	t.Parallel()
+	atDefaultLease(t, func(s *story, cast []*node) {
+		s.latency = 8 * ms
+		s.pass(s.leases(8))
+		cast[0].crash()
+		supports := func(n *node) bool { return n.core.Leases().Neighbour(cast[0].id).Supported }
+		s.await("the term ends", func() bool { return !slices.ContainsFunc(cast[1:5], supports) })
+		for _, n := range cast[1:5] {
+			s.require(n.peer(0).Promised.Node != cast[0].id, "%v has yet to promise", n)
+		}
+	})
+}
+
+func TestALeaderThatIsHeardAtTheLastMomentStays(t *testing.T) {
+	t.Parallel()
+	atDefaultLease(t, func(s *story, cast []*node) {
+		epoch := cast[0].peer(0).Promised
+		for range 10 {
+			cast[0].pause(time.Second)
+			s.await("the leader fades", func() bool { return cast[1].core.Leases().Neighbour(cast[0].id).Fading })
+			s.pass(20 * ms)
+			cast[0].wake()
+			s.pass(s.leases(40))
+			for _, n := range cast[:5] {
+				s.require(n.peer(0).Promised == epoch, "%v has promised a rival", n)
+			}
+		}
+	})
+}
+
 func TestSmallHiccupsAreSoonForgotten(t *testing.T) {
 	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {

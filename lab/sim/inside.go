@@ -48,6 +48,7 @@ func (w *world) checkStep(n *node) {
 		w.checkNewProof(n, l)
 		n.noteProof(l.id)
 		w.checkBinding(n, l)
+		w.checkPromise(n, l)
 		w.noteKeys(n, l)
 		w.checkCommit(n, l)
 		if n.serves(l.id) {

@@ -46,6 +46,8 @@ type peerLedger struct {
 	// rolledBack is set from the time that it is given an old disk until it is proven.
 	rolledBack bool
 	proof      proof
+	// lastPromised is what it had promised after its last step.
+	lastPromised quorum.Epoch
 	// promisedProven is the highest epoch that it has told a candidate it promised while proven.
 	promisedProven quorum.Epoch
 	// excusing is the epochs that it has promised while its metadata had --resume-after. An old disk

@@ -54,18 +54,33 @@ func (w *world) checkBinding(follower *node, l *ledger) {
 	}
 }
 
-// checkWilling is checkBinding for what the follower really tells a candidate.
+// checkWilling is checkBinding for what the follower really tells a candidate. It may say yes in the last interval of a term.
 func (w *world) checkWilling(follower, candidate *node, m *ensemble.Message) {
 	leader := w.whoCountsOn(follower, m.Ensemble)
-	if leader != nil && leader != candidate {
+	if leader != nil && leader != candidate && !follower.core.Leases().Neighbour(leader.id).Fading {
 		w.fail("binding is cut short: %v tells %v %v, and the lease of %v counts on it", follower, candidate, m, leader)
+	}
+}
+
+// checkPromise is checkBinding for a promise that the follower has just given to a candidate.
+func (w *world) checkPromise(follower *node, l *ledger) {
+	p, known := follower.peer(l.id), &follower.peers[l.id+1]
+	before := known.lastPromised
+	if known.lastPromised = p.Promised; !before.Less(p.Promised) || p.Follows() != before || p.Promised.Node == before.Node {
+		return
+	}
+	if leader := w.whoCountsOnIn(before, follower, l.id); leader != nil {
+		w.fail("binding is cut short: %v promises %v in ensemble %d, and the lease of %v counts on it", follower, p.Promised, l.id, leader)
 	}
 }
 
 // whoCountsOn returns the leader whose lease may rest on a follower, or nil. One that the follower has
 // left for a later leader's seal does not count: that election rested on the promises of others.
 func (w *world) whoCountsOn(follower *node, id quorum.EnsembleID) *node {
-	epoch := follower.peer(id).Promised
+	return w.whoCountsOnIn(follower.peer(id).Promised, follower, id)
+}
+
+func (w *world) whoCountsOnIn(epoch quorum.Epoch, follower *node, id quorum.EnsembleID) *node {
 	if epoch.Node == 0 || epoch.Node == follower.id {
 		return nil
 	}

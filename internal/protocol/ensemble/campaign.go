@@ -128,7 +128,7 @@ func (c *campaign) ask() {
 		c.askAt = env.Now + 1
 	}
 	c.asked++
-	if c.phase == polling && !p.mayPromise(env.Self) {
+	if c.phase == polling && !p.leaderFades() && !p.mayPromise(env.Self) {
 		return
 	}
 	env.Pace.Asked()
@@ -140,6 +140,8 @@ func (c *campaign) ask() {
 		b, answered := c.ballots[id]
 		switch {
 		case !env.neighbour(id).Up:
+		case id == p.leader.Node && p.leaderFades():
+			// If it has only stalled, it would wake without a lease and give way, although its followers are still bound.
 		case c.phase == polling:
 			p.send(id, &Message{Kind: Poll, Proven: p.proven, Released: p.released, Heir: p.heir})
 		case !answered:
@@ -164,6 +166,9 @@ func (c *campaign) hasUncoveredPromise() bool {
 
 func (c *campaign) enter(next phase) {
 	c.phase, c.progressAt, c.asked = next, c.peer.env.Now, 2
+	if c.peer.leaderFades() {
+		c.asked++ // Nobody answers before the term has ended.
+	}
 	c.ask()
 }
 
@@ -311,7 +316,7 @@ func (c *campaign) giveWay() {
 // onStand starts a campaign out of turn. That begins with a poll, so a late Stand unseats nobody.
 func (f *following) onStand() {
 	p := f.peer
-	leaderless := p.lead == nil && !p.led()
+	leaderless := p.lead == nil && (!p.led() || p.leaderFades())
 	if leaderless && p.campaign == nil && !p.retired() {
 		p.campaign = &campaign{peer: p}
 		p.campaign.ask()
@@ -419,10 +424,7 @@ func (c *campaign) onState(m *Message) {
 // win seals this peer, whose keys are now the chosen state, and starts on the rest.
 func (c *campaign) win(chosen Mark) {
 	p := c.peer
-	if p.paidToken {
-		p.env.Pace.Refund()
-	}
-	p.paidToken = false
+	p.refundToken()
 	p.follow(c.epoch)
 	p.campaign = nil
 	p.endRepair()

@@ -43,6 +43,14 @@ type following struct {
 	reachedUnder quorum.Version
 	// paidToken is set if a campaign has cost a token, which a win gives back.
 	paidToken bool
+	// early is the highest Prepare that has come while the leader was fading. It is handled if that leader's term ends, as
+	// if the network had held it up until then.
+	early earlyPrepare
+}
+
+type earlyPrepare struct {
+	epoch quorum.Epoch
+	view  quorum.Version
 }
 
 // onRequest handles whatever a candidate or leader asks of a peer.
@@ -60,7 +68,7 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 		p.onFetch(from, m)
 	case !p.heeds(from, m.Epoch, m.View.Version):
 	case m.Kind == Prepare:
-		p.onPrepare(from, m)
+		p.onPrepare(m.Epoch, m.View.Version)
 	case m.Kind == Confirm && m.Epoch == p.Promised:
 		p.onConfirm(from, m)
 	case m.Kind == Fetch:
@@ -97,7 +105,7 @@ func (f *following) onPoll(from quorum.NodeID) {
 	holder, _ := f.candidate()
 	passedOver := p.env.neighbour(from).Aside && f.field().PassesOver(p.env.neighbour(from))
 	othersTurn := holder != 0 && holder != from
-	if p.retired() || p.env.Health.Stalled || othersTurn || passedOver || !f.mayPromise(from) {
+	if p.retired() || p.env.Health.Stalled || othersTurn || passedOver || !p.leaderFades() && !f.mayPromise(from) {
 		answer.Kind = Unwilling
 		if p.led() || p.lead != nil {
 			answer.Leader = p.leader
@@ -138,15 +146,18 @@ func (f *following) giveTurn(id quorum.NodeID, undisturbed time.Duration) {
 	f.turns.Give(id, p.env.Now, p.env.Now.Add(undisturbed), p.env.firstRest())
 }
 
-func (f *following) onPrepare(from quorum.NodeID, m *Message) {
+func (f *following) onPrepare(e quorum.Epoch, view quorum.Version) {
 	p := f.peer
-	if !f.mayPromise(from) {
+	if !f.mayPromise(e.Node) {
+		if p.leaderFades() && f.early.epoch.Less(e) {
+			f.early = earlyPrepare{e, view}
+		}
 		return // The candidate asks again.
 	}
-	p.promise(m.Epoch)
+	p.promise(e)
 	f.court()
 	f.raiseClock(p.sealer.freshened(p, p.Clock)) // The next leader may take this reading.
-	p.reply(from, m, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary(), Consent: p.consent()})
+	p.replyUnder(e.Node, e, view, &Message{Kind: Promise, Mark: p.Mark, Summary: p.summary(), Consent: p.consent()})
 }
 
 // onConfirm need not wait for the disk: if the candidate has this boot's promise, that is there.
@@ -168,7 +179,7 @@ func (f *following) mayPromise(candidate quorum.NodeID) bool {
 		return false
 	}
 	bound := p.leader.Node != candidate && p.Bound()
-	if bound && env.Now >= f.queriedAt.Add(env.retry()) {
+	if bound && !p.leaderFades() && env.Now >= f.queriedAt.Add(env.retry()) {
 		f.queriedAt = env.Now
 		p.send(p.leader.Node, &Message{Kind: Query, Epoch: p.leader, Promised: p.Promised})
 	}
@@ -182,6 +193,9 @@ func (p *Peer) Bound() bool {
 	relied := n.Count == p.boundBy || p.led()
 	return p.leader != p.released && relied && n.Supported
 }
+
+// Follows returns the epoch that this peer last acknowledged.
+func (p *Peer) Follows() quorum.Epoch { return p.leader }
 
 // court gives the candidate that this peer has promised time to finish.
 func (f *following) court() {
@@ -284,13 +298,26 @@ func (p *Peer) led() bool {
 	return n.Supported && n.Boot == p.leader.Boot
 }
 
+// leaderFades reports whether the leader's term is about to end. Polls and Prepares change nothing while it lasts, so the first
+// in the succession sends them then, and every peer can promise at the moment when it becomes free.
+func (p *Peer) leaderFades() bool { return p.led() && p.env.Leases.Neighbour(p.leader.Node).Fading }
+
 // tickFollow starts a campaign when there is no leader and this peer's turn has come.
 func (f *following) tickFollow() mono.Time {
 	p := f.peer
 	env := p.env
-	if p.led() {
-		p.campaign, f.orphanedAt = nil, 0
+	led := p.led()
+	if led && !p.leaderFades() {
+		if p.campaign != nil {
+			f.refundToken()
+		}
+		p.campaign, f.orphanedAt, f.early = nil, 0, earlyPrepare{}
 		return mono.Never
+	}
+	if early := f.early; !led && !early.epoch.IsZero() {
+		if f.early = (earlyPrepare{}); p.heeds(early.epoch.Node, early.epoch, early.view) {
+			f.onPrepare(early.epoch, early.view)
+		}
 	}
 	if p.campaign != nil {
 		return p.campaign.tick()
@@ -299,7 +326,7 @@ func (f *following) tickFollow() mono.Time {
 		f.orphanedAt = 0
 		return mono.Never
 	}
-	if f.orphanedAt == 0 {
+	if f.orphanedAt == 0 && !led {
 		f.orphanedAt = env.Now
 	}
 	if holder, until := f.candidate(); holder != 0 {
@@ -308,6 +335,9 @@ func (f *following) tickFollow() mono.Time {
 		return until
 	}
 	rank := f.turns.Order(f.field(), env.Now).Rank(env.Self)
+	if led && rank > 0 {
+		return mono.Never
+	}
 	start := max(f.orphanedAt, env.Leases.QuietUntil(), env.WokeUntil)
 	if turn := start + mono.Time(rank)*mono.Time(env.Pace.Stretch(env.turn())); env.Now < turn {
 		return turn
@@ -319,6 +349,13 @@ func (f *following) tickFollow() mono.Time {
 	p.campaign = &campaign{peer: p}
 	f.paidToken = true
 	return p.campaign.tick()
+}
+
+func (f *following) refundToken() {
+	if f.paidToken {
+		f.peer.env.Pace.Refund()
+	}
+	f.paidToken = false
 }
 
 func (p *Peer) quorumInReach() bool { return p.rule.Met(p.membersUp()) }

@@ -37,6 +37,8 @@ type Neighbour struct {
 	// Supported means that this node supports it, and Count is that of the present or the last generation.
 	Supported bool
 	Count     uint64
+	// Fading means that it is Supported, but only for one more interval unless it is heard.
+	Fading bool
 	// Overdue means that it is Up, but has been silent until its term ran out. It may well be dead,
 	// so it is not Fit, and nobody waits for it.
 	Overdue bool
@@ -178,7 +180,9 @@ func (t *Table) Tick(now mono.Time, health Health, send func(quorum.NodeID, Beat
 				Wants: l.wanted, Hears: t.hears(l, now), Echo: l.echo})
 		}
 		l.owed = false
-		if l.supportUntil > now {
+		if fadesAt := t.fadesAt(l); fadesAt > now {
+			due = min(due, fadesAt)
+		} else if l.supportUntil > now {
 			due = min(due, l.supportUntil)
 		}
 		return false
@@ -219,11 +223,14 @@ func (t *Table) hears(l *link, now mono.Time) bool {
 	return l.heardAt != 0 && now < max(l.heardAt, l.signAt).Add(t.period)
 }
 
+func (t *Table) fadesAt(l *link) mono.Time { return l.supportUntil.Add(-t.interval()) }
+
 func (t *Table) observe(l *link, now mono.Time) {
 	up := t.hears(l, now) && l.last.Hears && !l.last.Health.Stalled
 	overdue := up && now >= l.supportUntil && l.askedAt == l.heardAt
 	belief := Neighbour{Up: up, Overdue: overdue, Fit: up && !overdue && l.last.Health.Fit,
 		Aside: up && l.last.Health.Aside, Supported: now < l.supportUntil, Count: l.echo.Count, Boot: l.last.Boot, Grant: l.grants.current(now)}
+	belief.Fading = belief.Supported && now >= t.fadesAt(l)
 	if up {
 		belief.Room, belief.Strained = l.last.Health.Room, l.last.Strained
 	}

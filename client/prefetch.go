@@ -44,7 +44,7 @@ func prefetchRequest(calls []*Call, i int) {
 func prefetchReview(calls []*Call, i int) {
 	for _, call := range upcoming(calls, i, shortTurns) {
 		if call != nil {
-			prefetch.Range(&call.kind, &call.whole)
+			prefetch.Range(&call.kind, &call.step)
 		}
 	}
 }

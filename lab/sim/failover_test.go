@@ -81,10 +81,11 @@ func TestALeaderThatIsHeardAtTheLastMomentStays(t *testing.T) {
 	t.Parallel()
 	atDefaultLease(t, func(s *story, cast []*node) {
 		epoch := cast[0].peer(0).Promised
+		seesItFade := func(n *node) bool { return n.core.Leases().Neighbour(cast[0].id).Fading }
 		for range 10 {
 			cast[0].pause(time.Second)
-			s.await("the leader fades", func() bool { return cast[1].core.Leases().Neighbour(cast[0].id).Fading })
-			s.pass(20 * ms)
+			s.await("the leader fades", func() bool { return slices.ContainsFunc(cast[1:5], seesItFade) })
+			s.pass(35 * ms)
 			cast[0].wake()
 			s.pass(s.leases(40))
 			for _, n := range cast[:5] {

@@ -127,8 +127,8 @@ type feedReader struct {
 
 func (r *feedReader) next(ctx context.Context) (entries []*feed.Entry, err error) {
 	// A loop that cancels its context has still handled its last batch.
-	if _, err := r.group.Acknowledge(context.WithoutCancel(ctx), r.handled); err != nil {
-		return nil, err
+	if _, err := r.group.Acknowledge(ctx, r.handled); err != nil || ctx.Err() != nil {
+		return nil, cmp.Or(err, ctx.Err())
 	}
 	switch {
 	case r.mayHavePending:

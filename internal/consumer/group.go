@@ -69,9 +69,9 @@ type Group struct {
 	view atomic.Pointer[view]
 }
 
-// order sends one to the feed's home.
+// order sends one to the feed's home. It outlasts ctx, since an order that was given up could leave entries pending unseen.
 func (g *Group) order(ctx context.Context, o feed.Order) (feed.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 	defer cancel()
 	o.Feed, o.Group, o.Token = g.feed, g.name, rand.Uint64()|1
 	reply, err := g.cluster.Ask(ctx, feed.Home(g.feed), feed.OrderCommand, o.Append(nil))
@@ -145,16 +145,18 @@ func (g *Group) Destroy(ctx context.Context) error {
 	return err
 }
 
-// Acknowledge ends the pending entries that have some ids, and counts them. After a failover the count may be too low.
-func (g *Group) Acknowledge(ctx context.Context, ids []feed.ID) (count int, _ error) {
+// Acknowledge ends the pending entries that have some ids, and returns those ids. After a failover, some may be missing.
+func (g *Group) Acknowledge(ctx context.Context, ids []feed.ID) (ended []feed.ID, _ error) {
 	for some := range slices.Chunk(ids, feed.MaxCount) {
 		result, err := g.order(ctx, feed.Order{Verb: feed.Acknowledge, Entries: named(some)})
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		count += result.Count
+		for _, p := range result.Entries {
+			ended = append(ended, p.ID)
+		}
 	}
-	return count, nil
+	return ended, nil
 }
 
 func named(ids []feed.ID) []feed.Pending {

@@ -61,7 +61,7 @@ func (g *Group) Read(ctx context.Context, r Request) ([]*feed.Entry, error) {
 			return nil, nil
 		case now.Sub(end) > patience:
 			return nil, v.silence()
-		case err == errAgain:
+		case err == errAgain && ctx.Err() == nil:
 			continue
 		}
 		pause := pollEvery - time.Since(now)
@@ -120,7 +120,7 @@ func (g *Group) deliver(ctx context.Context, v *view, r Request, spans []feed.Sp
 	if len(entries) == 0 {
 		return nil, errAgain // Their ensembles have turned out to be silent, or to have trimmed them.
 	}
-	if r.Wanted != nil && !r.Wanted() {
+	if ctx.Err() != nil || r.Wanted != nil && !r.Wanted() {
 		return nil, context.Canceled
 	}
 	offer := feed.Order{Verb: feed.Deliver, Consumer: r.Consumer, Life: v.life, Generation: v.latestGeneration(), Entries: make([]feed.Pending, len(entries))}

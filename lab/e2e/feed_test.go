@@ -210,10 +210,23 @@ func TestAGroupKeepsAKeysEntriesInOrderAmongItsConsumers(t *testing.T) {
 	}
 	f.ack(first[0])
 	f.ack(is(f.read("ann", "0", 0), "hall:{a}k 2")...)
-	is(f.read("bob", ">", 0), "hall:{a}k 3")
+	last := is(f.read("bob", ">", 0), "hall:{a}k 3")
+
+	// Each XACK of a pipeline has its own count, although they share a write.
+	f.do("MSET hall:1 1 hall:2 1 hall:3 1")
+	more, pipe := f.read("bob", ">", 0), f.stock.Pipeline()
+	for _, ids := range [][]string{{more[0].ID}, {more[1].ID, more[0].ID, last[0].ID}, {"1-1"}, {"x"}, {more[1].ID}} {
+		pipe.XAck(f.ctx, seats, "g", ids...)
+	}
+	replies, _ := pipe.Exec(f.ctx)
+	for i, want := range []int64{1, 2, 0, 0, 0} {
+		if got, err := replies[i].(*redis.IntCmd).Result(); got != want || (err != nil) != (i == 3) {
+			t.Errorf("XACK %d of a pipeline gives %d, %v", i, got, err)
+		}
+	}
 
 	time.AfterFunc(100*time.Millisecond, func() { f.stock.Set(f.ctx, "hall:late", 1, 0) })
-	f.expect("XREADGROUP GROUP g bob BLOCK 0 NOACK STREAMS feed:seats >", "[[feed:seats [[")
+	f.expect("XREADGROUP GROUP g eve BLOCK 0 NOACK STREAMS feed:seats >", "[[feed:seats [[")
 	f.expect("XPENDING feed:seats g", "[1 ")
 	for command, refusal := range map[string]string{
 		"XGROUP CREATE feed:seats g 0": "BUSYGROUP", "XGROUP CREATE feed:none g 0 MKSTREAM": "NOGROUP", "XGROUP CREATE mine g 0": "ERR the only streams",
@@ -274,6 +287,41 @@ func TestAFullFeedRefusesNoWriteAndItsLaggingGroupGetsAnError(t *testing.T) {
 	f.tutti("feed remove seats")
 	f.until("nothing is left of the feed", func() bool { return strings.Contains(f.tutti("status"), "keys       1 in 509 B") })
 	f.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "NOGROUP")
+}
+
+func TestTheLargestWriteIsRecordedTwiceAndReadInParts(t *testing.T) {
+	f := startFed(t, devcluster.Config{Nodes: 3, Ensembles: 4}, "--max-memory 100MB")
+	f.tutti("feed add second --prefix h --max-memory 100MB")
+	if _, err := f.Admin(f.ctx, "feed", "add", "third", "--prefix", "hall:a", "--max-memory", "1MB"); err == nil || !strings.Contains(err.Error(), "would all record") {
+		t.Errorf("a third feed of the same keys gives %v", err)
+	}
+	c, want := dialWith(t, client.Options{Addrs: f.Address(), Timeout: time.Minute}), map[string]string{}
+	for _, tag := range []string{"a", "b", "c"} {
+		var items []client.Item
+		for i := range 8 {
+			key, value := fmt.Sprintf("hall:{%s}%d", tag, i), strings.Repeat(fmt.Sprint(i), 1<<20-64)
+			items, want[key] = append(items, client.Item{Key: key, Value: []byte(value)}), value
+		}
+		_, err := c.CompareAndSet(f.ctx, 0, items...)
+		devtest.Must(t, err)
+	}
+	for _, id := range []string{">", "0"} {
+		got := map[string]string{}
+		for some := f.read("c", id, 0); len(some) > 0; some = f.read("c", id, 0) {
+			for _, m := range some {
+				got[m.Values["key"].(string)] = m.Values["value"].(string)
+			}
+			if len(some) > 9 {
+				t.Errorf("one reply has %d MiB", len(some))
+			}
+			if id != ">" {
+				id = some[len(some)-1].ID
+			}
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("reading up to %s gives %v", id, slices.Sorted(maps.Keys(got)))
+		}
+	}
 }
 
 func TestAGroupGetsAnErrorAfterALossOfData(t *testing.T) {

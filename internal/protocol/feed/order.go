@@ -31,7 +31,7 @@ const (
 	// Deliver makes entries pending for the Consumer, as far as they are next and their keys are not pending already.
 	// It returns those, and the Cursors of their ensembles.
 	Deliver
-	// Acknowledge takes entries off the pending ones, and Counts them.
+	// Acknowledge takes entries off the pending ones, and returns the IDs of those.
 	Acknowledge
 	// List returns the pending entries that the Selection has.
 	List
@@ -135,7 +135,6 @@ type Result struct {
 	Life Life
 	// Now is by the clock of Delivery.At.
 	Now     int64
-	Count   int
 	Cursors []Cursor
 	Entries []Pending
 	// Rest is the first entry that a Selection has left out for its Count, or zero.
@@ -194,7 +193,7 @@ func ReadOrder(r *codec.Reader) Order {
 
 // Append encodes s.
 func (s *Result) Append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendInt(s.Life.append(codec.AppendUint(b, s.Fault)), s.Now), s.Count)
+	b = codec.AppendInt(s.Life.append(codec.AppendUint(b, s.Fault)), s.Now)
 	b = s.Rest.append(AppendPending(appendList(b, s.Cursors, Cursor.append), s.Entries))
 	return appendList(b, s.Holders, func(h Holder, b []byte) []byte {
 		return h.Last.append(h.First.append(codec.AppendUint(codec.AppendBytes(b, h.Consumer), h.Count)))
@@ -203,7 +202,7 @@ func (s *Result) Append(b []byte) []byte {
 
 // ReadResult decodes what Result.Append wrote.
 func ReadResult(r *codec.Reader) Result {
-	return Result{Fault(r.UintUpTo(int(Outdated))), readLife(r), r.Int(), r.UintUpTo(MaxPending), readList(r, slot.Count, readCursor), ReadPending(r), readID(r),
+	return Result{Fault(r.UintUpTo(int(Outdated))), readLife(r), r.Int(), readList(r, slot.Count, readCursor), ReadPending(r), readID(r),
 		readList(r, MaxPending, func(r *codec.Reader) Holder { return Holder{readName(r), r.UintUpTo(MaxPending), readID(r), readID(r)} })}
 }
 

@@ -126,6 +126,7 @@ func (s *Step) move(generation uint32) {
 
 // byEnsemble gives each run of the order's entries that are from one ensemble to visit, and stores the cursors that it has changed.
 func (s *Step) byEnsemble(visit func(c *cursor, entries []feed.Pending) (changed bool)) {
+	s.Result.Entries = make([]feed.Pending, 0, len(s.Order.Entries))
 	for entries := s.Order.Entries; len(entries) > 0 && entries[0].ID.Ensemble() < s.group.ensembles; {
 		c, n := s.all.cursor(s.group, entries[0].ID.Ensemble()), 1
 		for n < len(entries) && entries[n].ID.Ensemble() == c.Ensemble {
@@ -149,7 +150,6 @@ func (s *Step) saveIfChanged() {
 
 func (s *Step) deliver() feed.Fault {
 	delivery := feed.Delivery{Consumer: s.Order.Consumer, Token: s.Order.Token, At: s.Result.Now, Times: 1}
-	s.Result.Entries = make([]feed.Pending, 0, len(s.Order.Entries))
 	s.byEnsemble(func(c *cursor, offered []feed.Pending) bool {
 		var pendingKeys map[uint32]bool
 		if len(c.pending) > 0 {
@@ -187,9 +187,12 @@ func (s *Step) acknowledge() {
 			for len(named) > 0 && named[0].ID.Compare(p.ID) < 0 {
 				named = named[1:]
 			}
-			return len(named) > 0 && named[0].ID == p.ID
+			if len(named) == 0 || named[0].ID != p.ID {
+				return false
+			}
+			s.Result.Entries = append(s.Result.Entries, feed.Pending{ID: p.ID})
+			return true
 		})
-		s.Result.Count += c.counted - len(c.pending)
 		return len(c.pending) < c.counted
 	})
 }

@@ -96,7 +96,7 @@ func (h *handler) describedFlags() (flags []string) {
 	if h.flags&lua == 0 && h.Name != "scan" {
 		flags = append(flags, "fast")
 	}
-	if h.Keys.Counted {
+	if h.Keys.Counted || h.flags&onFeed != 0 {
 		flags = append(flags, "movablekeys")
 	}
 	return flags
@@ -132,6 +132,9 @@ func commandKeys(out *wire.Output, args command.Args) *wire.Error {
 	}
 	call := command.Call{Spec: h.Spec, Args: args}
 	keys := slices.Collect(call.Keys())
+	if h.flags&onFeed != 0 {
+		keys = append(keys, streamKey(h.Name, args))
+	}
 	if len(keys) == 0 {
 		return wire.Errorf(wire.Err, "The command has no key arguments")
 	}

@@ -69,6 +69,8 @@ const (
 	streamsOnly
 	// lua commands run a script.
 	lua
+	// onFeed commands have a streamKey.
+	onFeed
 )
 
 // queueable reports whether the command may be part of a transaction.
@@ -150,12 +152,12 @@ func init() {
 	add("tutti.positions", 1, onStream((*stream).askPositions), nodesOnly|streamsOnly)
 	add("tutti.token", 2, onStream((*stream).setToken), nodesOnly|streamsOnly)
 
-	add("xgroup", -2, onGateway((*forwarder).xgroup), gatewaysOnly)
-	add("xreadgroup", -7, onGateway((*forwarder).xreadgroup), gatewaysOnly)
-	add("xack", -4, onGateway((*forwarder).xack), gatewaysOnly)
-	add("xpending", -3, onGateway((*forwarder).xpending), gatewaysOnly)
-	add("xautoclaim", -6, onGateway((*forwarder).xautoclaim), gatewaysOnly)
-	add("xclaim", -6, onGateway((*forwarder).xclaim), gatewaysOnly)
+	add("xgroup", -2, onGateway((*forwarder).xgroup), gatewaysOnly|onFeed)
+	add("xreadgroup", -7, onGateway((*forwarder).xreadgroup), gatewaysOnly|onFeed)
+	add("xack", -4, onGateway((*forwarder).xack), gatewaysOnly|onFeed)
+	add("xpending", -3, onGateway((*forwarder).xpending), gatewaysOnly|onFeed)
+	add("xautoclaim", -6, onGateway((*forwarder).xautoclaim), gatewaysOnly|onFeed)
+	add("xclaim", -6, onGateway((*forwarder).xclaim), gatewaysOnly|onFeed)
 	add(feed.QuestionCommand, 2, onNode((*local).answerQuestion), nodesOnly)
 	add(feed.OrderCommand, 2, onNode((*local).carryOutOrder), nodesOnly)
 

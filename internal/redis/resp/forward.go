@@ -270,6 +270,7 @@ type forwarder struct {
 	pacedUntil time.Time
 	// readUses backs the Uses of a Pipelined.
 	readUses [2]admission.Use
+	acks     acknowledgements
 }
 
 func (g *forwarder) noteInput() {
@@ -279,6 +280,7 @@ func (g *forwarder) noteInput() {
 }
 
 func (g *forwarder) prepare(a *lookahead) {
+	g.acks = acknowledgements{ahead: a.requests}
 	g.pipelines = g.pipelines || len(a.requests) > 1
 	for i := range a.requests {
 		if spec := a.requests[i].call.Spec; spec != nil && (spec.Writes || spec.Name == "exec") {

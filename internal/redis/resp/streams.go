@@ -51,6 +51,17 @@ func (g *forwarder) withGroup(key, name []byte, use func(context.Context, *consu
 	return err
 }
 
+// streamKey returns that of a command on a feed, for cluster clients. It is no key to the rest of the server.
+func streamKey(name string, args command.Args) []byte {
+	switch name {
+	case "xgroup":
+		return args[min(2, len(args)-1)]
+	case "xreadgroup":
+		return args[len(args)-2]
+	}
+	return args[1]
+}
+
 func isGroupName(name []byte) bool {
 	return len(name) > 0 && len(name) <= feed.MaxName && utf8.Valid(name)
 }
@@ -166,9 +177,14 @@ func (g *forwarder) xreadgroup(args command.Args) *wire.Error {
 	}
 	var entries []*feed.Entry
 	err = g.withGroup(r.key, r.group, func(ctx context.Context, group *consumer.Group) (err error) {
-		if !wantsNew {
+		// With NOACK, entries are pending only if an earlier command has failed. Its consumer would never ask for those.
+		if !wantsNew || r.noAck {
 			entries, _, err = group.Claim(ctx, r.Consumer, own)
-		} else if entries, err = group.Read(ctx, r.Request); err == nil && r.noAck {
+		}
+		if wantsNew && err == nil && len(entries) == 0 {
+			entries, err = group.Read(ctx, r.Request)
+		}
+		if wantsNew && err == nil && r.noAck {
 			_, err = group.Acknowledge(ctx, consumer.IDs(entries))
 		}
 		return err
@@ -190,23 +206,6 @@ func (g *forwarder) xreadgroup(args command.Args) *wire.Error {
 		out.Bulk(r.key)
 		writeFeedEntries(out, entries)
 	})
-}
-
-// xack serves XACK key group id [id ...].
-func (g *forwarder) xack(args command.Args) *wire.Error {
-	ids, err := parseIDs(args[3:])
-	if err != nil {
-		return err
-	}
-	count := 0
-	err = g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
-		count, err = group.Acknowledge(ctx, ids)
-		return err
-	})
-	if err == nil {
-		g.conn.out.Int(int64(count))
-	}
-	return err
 }
 
 // xpending serves XPENDING key group [[IDLE ms] start end count [consumer]].

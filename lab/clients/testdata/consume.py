@@ -21,12 +21,11 @@ def consume(tutti: redis.Redis, stream: str, group: str) -> None:
 
 
 def main() -> None:
-    address, stream, group = sys.argv[1:]
-    tutti = redis.Redis.from_url(f"redis://{address}", decode_responses=True)
+    kind, address, stream, group = sys.argv[1:]
     while True:
         try:
-            consume(tutti, stream, group)
-        except redis.ConnectionError:
+            consume(getattr(redis, kind).from_url(f"redis://{address}", decode_responses=True), stream, group)
+        except (redis.ConnectionError, redis.exceptions.RedisClusterException):
             time.sleep(0.1)
 
 

@@ -23,7 +23,7 @@ var replyBugs = []mutant{
 	{"campaigns-unpaced", "a node stands in all its ensembles at once, however slowly they answer",
 		[]edit{{"protocol/succession", "p.fullAt.Sub(now) >= limit", "p.fullAt.Sub(now) >= 1000*limit"}}},
 	{"campaigns-never-refunded", "a node that wins its elections is paced like one that loses them",
-		[]edit{{"protocol/ensemble", "p.env.Pace.Refund()", ""}}},
+		[]edit{{"protocol/ensemble", "f.peer.env.Pace.Refund()", ""}}},
 	{"double-skew-allowance", "an earlier release's timer lasts a second too long",
 		[]edit{{"protocol/table", "Wall(t.End()) + SkewAllowance", "Wall(t.End()) + 2*SkewAllowance"}}},
 	{"scan-by-the-clock", "SCAN leaves out a key whose time is up, without ending it",

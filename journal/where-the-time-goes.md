@@ -155,3 +155,15 @@ That counts 27 of 28 generators, since we stopped the last during its audit. Wit
 - We expected the hot pool to be the only thing between 200 machines and the brief's rate. Without it, and without the reads, only a fifth more orders won.
 - We took the first collapse at 10,000 for the aftermath of the run before it, and ran it again. It came back.
 - The run of writes with 12 million seats was wasted, because each generator audits every seat, and that outlasted the time that we had allowed.
+
+## Three sites
+
+Does the bad day hold with real delays between three sites, and real power cuts? This is one short run at `21a30778`, on 15 four-core VMs with 600 ensembles and no stored seats.
+The sites were 20, 40 and 60 ms apart, and the leaders and three gateways were in the first. No answer was wrong.
+
+| | Offered a second | Result |
+|---|--:|---|
+| No fault, and the hottest show sells out | 1,000 | **Missed.** The p50 was 65 to 116 ms until the sell-out, and then rose to 11 s. Nearly all of that is spent in the socket and behind earlier replies. 2,939 requests went unanswered. |
+| The same, and the second site is lost | 1,000 | **Missed.** The longest wait was 21 s, and 10,737 requests went unanswered. The run cannot tell the loss from the sell-out. |
+| That site is still dark, and nothing sells out | 1,000 | The p50 was 256 ms, and the p99 485. Two commits account for 120 ms. |
+| Then the other ten lose power for 4 s | 300 | Every ensemble served 7.4 s after the last start, against an aim of 30. The longest wait was 14 s, and every request was answered. |

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/kv"
+
 	"github.com/brightgate/tutti/internal/admin"
 )
 
@@ -89,6 +91,25 @@ func TestNodesOnProbationDoNotShieldASickOne(t *testing.T) {
 		s.require(others[0].isAside() && others[1].isAside(), "the story needs two nodes on probation")
 		lags["late sends"](sick)
 		s.require(s.sell(3*time.Second, s.ledByNoneOf(sick)), "the sick node still leads")
+	})
+}
+
+// Whoever leads the one busy ensemble is late, so handing it on would only set its peers aside in turn.
+func TestALeaderThatIsLateWithManyWritesIsNotSetAside(t *testing.T) {
+	t.Parallel()
+	onFive(t, func(s *story, cast []*node) {
+		writeFor := func(d time.Duration) {
+			for end := s.now + d; s.now < end; s.pass(20 * ms) {
+				for range 60 {
+					submit(cast[0], bulk{count: 1, value: []byte("x")}, map[kv.Outcome]int{})
+				}
+			}
+		}
+		writeFor(s.lease)
+		lags["slightly late"](cast[0])
+		writeFor(3 * time.Second)
+		s.require(s.timesSetAside() == 0, "the busy node is set aside")
+		s.require(s.sell(6*time.Second, s.ledByNoneOf(cast[0])), "it still leads once it is late with little to do")
 	})
 }
 

@@ -85,17 +85,15 @@ func (m *monitor) endRound() {
 	if disk := &c.whole.disk; disk.syncing {
 		syncing = now.Sub(disk.cutAt)
 	}
-	var requests uint64
+	var work uint64
 	for h := range c.allHosted() {
-		h.mu.Lock()
-		requests += h.Requests()
-		h.mu.Unlock()
+		work += h.workSoFar()
 	}
 	if c.env.Leases.Strained() {
 		m.judge.ForgetLag()
 	}
 	overran := m.judge.RoundOverran(now)
-	m.judge.EndRound(now, syncing, requests)
+	m.judge.EndRound(now, syncing, work)
 	c.env.Pace.EndRound(overran || m.judge.Congested())
 	if m.judge.Congested() {
 		c.env.NoteCongestion()

@@ -51,6 +51,14 @@ type gauging struct {
 	work uint64 // at measuredAt
 }
 
+// workSoFar counts what the peer has served, in reads.
+func (h *hosted) workSoFar() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	reads, writes := h.Work()
+	return reads + placement.WriteHeat*writes
+}
+
 func (h *hosted) mayHandOverAt(heir quorum.NodeID) mono.Time {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -98,10 +106,7 @@ func (s *steward) measure() {
 	now := s.core.env.Now
 	var total placement.Heat
 	for h := range s.core.allHosted() {
-		h.mu.Lock()
-		reads, writes := h.Work()
-		h.mu.Unlock()
-		work := reads + placement.WriteHeat*writes
+		work := h.workSoFar()
 		heat := placement.Heat(float64(work-h.work) / now.Sub(s.measuredAt).Seconds())
 		h.work, total = work, total+heat
 		h.heat.Push(heat)

@@ -109,9 +109,6 @@ func (p *Peer) setProven(proven bool) {
 	}
 }
 
-// Requests counts the reads and writes that the peer has served.
-func (p *Peer) Requests() uint64 { return p.reads + p.writes }
-
 // Members returns the nodes of the peer's view, or nil if it is retired.
 func (p *Peer) Members() quorum.List {
 	if p.retired() {

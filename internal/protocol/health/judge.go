@@ -21,7 +21,7 @@ const (
 	normTimes  = 4
 	lagMargin  = 5 * time.Millisecond
 	lossMargin = 0.03
-	// A neighbour gets lagMargin once more for each marginLoad requests that it serves in a second.
+	// A neighbour gets lagMargin once more for each marginLoad of the highest Load in its window.
 	// Load that makes one node slow would do the same to whoever took its leaderships over.
 	marginLoad = 20_000
 	// A neighbour is accused while its mean over windowRounds is beyond the limit, and so were
@@ -72,7 +72,7 @@ type Judge struct {
 
 	roundBegan mono.Time
 	syncs      mean // of this node's own, in the current round
-	requests   uint64
+	work       uint64
 	// own is what this node says of itself: its figures for the last round.
 	own      Figures
 	opinions Opinions
@@ -97,7 +97,9 @@ type neighbour struct {
 	floor window
 	// wideLoss is what it says of its links together. Those carry enough packets to tell soon, where one idle link does not.
 	wideLoss window
-	accused  bool
+	// load is its Load. An overloaded node has rounds in which it gets little done.
+	load    window
+	accused bool
 }
 
 // window has one measure of a neighbour for each of the last rounds, the latest first.
@@ -241,15 +243,15 @@ func (j *Judge) RoundIsOver(now mono.Time) bool { return now.Sub(j.roundBegan) >
 func (j *Judge) RoundOverran(now mono.Time) bool { return now.Sub(j.roundBegan) >= j.round()*3/2 }
 
 // EndRound judges the neighbours. syncing is how long the sync that is under way has taken so far,
-// and requests how many this node has served since it started.
-func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) {
+// and work how much this node has served since it started, in the unit of Load.
+func (j *Judge) EndRound(now mono.Time, syncing time.Duration, work uint64) {
 	if syncing > 0 {
 		// Until it ends, it is no sign that the disk has become quicker.
 		syncing = max(syncing, j.own.SyncTime)
 	}
 	j.own.SyncTime = j.syncs.takeOr(syncing)
-	j.own.Load = uint64(float64(requests-j.requests) / now.Sub(j.roundBegan).Seconds())
-	j.requests = requests
+	j.own.Load = uint64(float64(work-j.work) / now.Sub(j.roundBegan).Seconds())
+	j.work = work
 	j.roundBegan = now
 
 	// A node that is silent is the lease's business. If it comes back, it starts with a clean record.
@@ -274,6 +276,7 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) 
 		opinions[n.id] = opinion{loss: loss}
 		n.loss.push(max(loss, n.last.Loss))
 		n.wideLoss.push(n.last.WideLoss)
+		n.load.push(float64(n.last.Load))
 	}
 	j.own.WideLoss = j.wideLoss()
 	if j.Verdict().Slow() {
@@ -291,7 +294,7 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, requests uint64) 
 	}))
 	badRounds := min(laggingRounds+int(spikeWeight*spikes), mostLaggingRounds)
 	for _, n := range j.neighbours {
-		margin := lagMargin + lagMargin*time.Duration(n.last.Load)/marginLoad
+		margin := lagMargin + lagMargin*time.Duration(slices.Max(n.load[:]))/marginLoad
 		lagging := n.lag.exceeds(normTimes*lagNorm+margin.Seconds(), badRounds) || n.floor.stays(normTimes*floorNorm+margin.Seconds())
 		losing := n.loss.exceeds(normTimes*lossNorm+lossMargin, losingRounds)
 		losingWidely := n.wideLoss.exceeds(normTimes*lossNorm+lossMargin, laggingRounds) && n.loss.mean() > 0

@@ -35,7 +35,7 @@ const ShortBelow = 1 << 30
 type Figures struct {
 	// SyncTime is how long its syncs have lately taken.
 	SyncTime time.Duration
-	// Load is how many requests a second it has lately served.
+	// Load is how many reads a second it has lately served, with a write counting as in placement.Heat.
 	Load uint64
 	// Heat is a placement.Heat.
 	Heat uint64

@@ -13,7 +13,10 @@ import (
 type lane struct {
 	slot   uint16
 	stakes []stake
-	// largestTake is no less than the amount of any of them.
+	// takes counts those of that role, and largestTake is no less than the amount of any.
+	takes int
+	// deferred has the releases that have been made to wait for earlier baskets. Some may have been woken since.
+	deferred    []*Place
 	largestTake int64
 	// parked are waiting for any change among the takes, since the units that they would find are for earlier ones.
 	parked []*Place
@@ -31,12 +34,13 @@ func newLane(slot uint16) *lane {
 
 // free is for a lane that is empty.
 func (l *lane) free() {
-	l.stakes = nil
+	l.stakes, l.deferred = nil, nil
 	spareLanes.Put(l)
 }
 
 func (l *lane) add(st stake) {
 	if st.role == takes {
+		l.takes++
 		st.left, l.largestTake = l.leftOf(st.key), max(l.largestTake, st.amount)
 	}
 	outgrows := len(l.stakes) == cap(l.stakes)
@@ -63,6 +67,7 @@ func (l *lane) isAmple(left int64) bool { return left/l.largestTake > int64(len(
 
 // remove takes out a place's stakes. The time is as for Sequence.Leave.
 func (l *lane) remove(from, to int, answered mono.Time) {
+	l.takes -= count(l.stakes[from:to], func(st *stake) bool { return st.role == takes })
 	for i := to; i < len(l.stakes); i++ {
 		l.stakes[i].answered = max(l.stakes[i].answered, answered)
 	}

@@ -15,12 +15,12 @@ import (
 //     found or left things otherwise, the basket begins again.
 //  4. If a later one has committed, a basket is not refused by a check or a pool that they share. It ends unapplied. That takes a
 //     slow basket, and somebody else's write at that moment. It also does if its decision is turned down, and another would be out of order.
-//  5. A release starts when the earlier takes and checks of its slot are settled, or else in a burst.
+//  5. A release starts when the earlier takes of its slot are settled. If it ends a claim, the earlier checks there must be settled too
+//     before it commits. Neither holds while the slot has a Crowd of takes.
 //  6. A basket that relies on a pool which may end with its last claim follows the earlier releases of that slot.
 
-// Crowd is how many unsettled takes a slot may have before its releases go in bursts. At a sold-out pool, each release and the take
-// that it serves need several commits, so in strict order a longer queue would only grow. In a burst, all the releases that
-// are waiting go with the first, and their units go to the earliest takes.
+// Crowd is how many takes a slot may have before its releases stop waiting for them. At a sold-out pool, each release and the take
+// that it serves need several commits, so in strict order a longer queue would only grow.
 const Crowd = 16
 
 // Verdict is what a basket must do about the steps that it has asked to send.
@@ -83,6 +83,7 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 			st.noteLeft(left, o.Intent, others)
 		}
 		st.needsClaims = st.needsClaims || slices.Contains(o.NeedClaims, int(others.lane.slot))
+		st.endsClaim = st.endsClaim || st.role == releases && slices.Contains(o.EndClaims, int(others.lane.slot))
 	}
 	var verdict Verdict
 	switch {
@@ -157,9 +158,14 @@ func (p *Place) askToCommit(o basket.Outlook) Verdict {
 		if left, _ := st.leftAfter(o); st.role == takes && !others.lane.isAmple(min(left, st.least)) && min(left, st.least) < st.needed(others) {
 			return Restart
 		}
+		if st.endsClaim && others.lane.takes <= Crowd && others.nearest(isUnsettledCheck) != nil {
+			return Restart
+		}
 	}
 	return Send
 }
+
+func isUnsettledCheck(st *stake) bool { return st.role == checks && !st.place.isSettled() }
 
 func (p *Place) askToRefuse(o basket.Outlook) Verdict {
 	for st := range p.stakes {
@@ -169,7 +175,7 @@ func (p *Place) askToRefuse(o basket.Outlook) Verdict {
 	}
 	for st, others := range p.stakes {
 		if int(st.clause) == o.Failed && st.heedsReleases() && p.outwaits(others.nearest(isRelease)) ||
-			int(st.clause) <= o.Failed && st.isShared() && p.sleepsOn(others.nearest(st.isUnsettledRival)) {
+			int(st.clause) <= o.Failed && st.isShared() && !(st.role == takes && others.lane.takes > Crowd) && p.sleepsOn(others.nearest(st.isUnsettledRival)) {
 			return Park
 		}
 	}
@@ -205,6 +211,7 @@ func (p *Place) settle(o basket.Outlook) {
 		p.phase = committing
 	}
 	for st, others := range p.stakes {
+		st.passClaims(others)
 		p.relied = p.relied || p.phase == refusing && st.isShared()
 		if found := st.outcome(o); found != unknown && (st.role == checks || p.phase == committing) {
 			left, _ := st.leftAfter(o)
@@ -324,8 +331,6 @@ func (st *stake) wouldDeprive(others neighbours, but int64) bool {
 	return st.role == takes && st.left >= st.amount && !others.lane.isAmple(st.left) && st.left-st.amount < st.needed(others)-but*st.amount
 }
 
-func isUnsettledTake(st *stake) bool { return st.role == takes && !st.place.isSettled() }
-
 // releaseToFollow returns one that must leave before a basket starts, or nil. At a pool that is empty, that only saves work.
 func (st *stake) releaseToFollow(others neighbours) *Place {
 	if st.role == takes && st.left < st.amount || st.isShared() && st.needsClaims {
@@ -336,30 +341,19 @@ func (st *stake) releaseToFollow(others neighbours) *Place {
 
 // basketToFollow returns one that must be settled before a release starts, or nil.
 func (st *stake) basketToFollow(others neighbours) *Place {
-	if st.role == releases && !st.inBurst {
-		return others.nearest(func(earlier *stake) bool { return earlier.isShared() && !earlier.place.isSettled() })
+	if st.role == releases && others.lane.takes <= Crowd {
+		return others.nearest(func(earlier *stake) bool {
+			return earlier.role == takes && !earlier.place.isSettled() || st.endsClaim && isUnsettledCheck(earlier)
+		})
 	}
 	return nil
 }
 
-// passClaims is for a stake that starts. A release may end a pool on which an earlier basket relies, so that one must not try again.
+// passClaims is for a stake that starts or is settled. A release may end a pool on which an earlier basket relies, so that one must not try again.
 func (st *stake) passClaims(others neighbours) {
 	for i := 0; st.role == releases && i < others.from; i++ {
 		if earlier := &others.lane.stakes[i]; earlier.isShared() && earlier.needsClaims && earlier.place.phase == committing {
 			earlier.place.relied = true
 		}
 	}
-}
-
-// beginBurst is for a stake that starts.
-func (st *stake) beginBurst(others neighbours, wakes Wakes) Wakes {
-	if st.role != releases || st.inBurst || count(others.later(), isUnsettledTake) <= Crowd {
-		return wakes
-	}
-	for i := range min(len(others.later()), mostAhead) {
-		if later := &others.later()[i]; isRelease(later) && later.place.phase == unstarted {
-			later.inBurst, wakes = true, later.place.rouse(wakes)
-		}
-	}
-	return wakes
 }

@@ -168,34 +168,54 @@ func (p *Place) conflict() *Place {
 }
 
 // mustSettle returns an earlier place that must be settled before a command starts, or nil.
-func (p *Place) mustSettle() *Place {
+func (p *Place) mustSettle() (*Place, *lane) {
 	for st, others := range p.stakes {
 		if ahead := st.basketToFollow(others); ahead != nil {
-			return ahead
+			return ahead, others.lane
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // MayStart reports whether a command of one slot may be sent, or be sent again.
-func (p *Place) MayStart() bool { return p.mustLeave() == nil && p.mustSettle() == nil }
+func (p *Place) MayStart() bool {
+	unsettled, _ := p.mustSettle()
+	return unsettled == nil && p.mustLeave() == nil
+}
+
+// endDeferrals wakes the releases of those of its slots that have come to have a Crowd.
+func (p *Place) endDeferrals() (wakes Wakes) {
+	for _, own := range p.stretches {
+		if l := own.lane; l.takes > Crowd {
+			for _, release := range l.deferred {
+				wakes = release.rouse(wakes)
+			}
+			l.deferred = nil
+		}
+	}
+	return wakes
+}
 
 // Start reports that of any command. If not, the command is woken later.
 func (p *Place) Start() (starts bool, _ Wakes) {
-	if p.outwaits(p.mustLeave()) || p.sleepsOn(p.mustSettle()) {
-		return false, nil
+	wakes := p.endDeferrals()
+	if p.outwaits(p.mustLeave()) {
+		return false, wakes
+	}
+	if ahead, in := p.mustSettle(); p.sleepsOn(ahead) {
+		in.deferred = append(in.deferred, p)
+		return false, wakes
 	}
 	for st, others := range p.stakes {
 		if st.wouldDeprive(others, standIns) {
 			others.lane.park(p)
-			return false, nil
+			return false, wakes
 		}
 	}
 	p.phase, p.behind = running, 0
-	var wakes Wakes
 	for st, others := range p.stakes {
 		st.mayPass, st.mayFail, st.sawRelease, st.least, st.startedLate = false, false, false, unknownLeft, st.passed
-		p.behind, wakes = max(p.behind, st.rivalsAhead(others)), st.beginBurst(others, wakes)
+		p.behind = max(p.behind, st.rivalsAhead(others))
 		st.passClaims(others)
 	}
 	return true, wakes

@@ -33,8 +33,8 @@ type stake struct {
 	passed, startedLate bool
 	// needsClaims is set once an Outlook has said so of its slot. It then follows the earlier releases there. sawRelease is set if one has left since it started.
 	needsClaims, sawRelease bool
-	// inBurst is set for a release that goes along with an earlier one.
-	inBurst bool
+	// endsClaim is set for a release that has been seen to, or that has no Outlook to tell.
+	endsClaim bool
 }
 
 type role uint8
@@ -52,7 +52,7 @@ const (
 
 func stakeOfUse(u Use) stake {
 	roles := [...]role{Reads: reads, ReadsSlot: needsSlot, Sets: writes, Writes: releases, Takes: writes, WritesSlot: needsSlot}
-	return stake{key: u.key, role: roles[u.access]}
+	return stake{key: u.key, role: roles[u.access], endsClaim: roles[u.access] == releases}
 }
 
 // JoinSpan takes in a request across slots, and makes it Stepwise if others may overlap it.
@@ -77,7 +77,7 @@ func (s *Sequence) JoinSpan(p *Place, r *basket.Request) {
 		case basket.Set, basket.Expire, basket.Persist, basket.Increment:
 			st.role = writes
 		case basket.Delete:
-			st.role = releases
+			st.role, st.endsClaim = releases, !p.isBasket
 		case basket.Take:
 			add(c.Pool, stake{clause: st.clause, role: takes, terms: termsOf(c.Limit), amount: c.Number})
 			st.role = writes

@@ -255,9 +255,10 @@ type Result struct {
 	Versions []uint64
 	Found    []Found
 	// Left has what each Take that was tried has left of its pool, or TooFew. It counts undecided takes as made.
-	// NeedsClaims is set if a clause has relied on a pool that ends with its last claim. Only a Vote carries these two.
-	Left        []int64
-	NeedsClaims bool
+	// NeedsClaims is set if a clause has relied on a pool that ends with its last claim, and EndsClaim if one deletes a claim.
+	// Only a Vote carries these three.
+	Left                   []int64
+	NeedsClaims, EndsClaim bool
 }
 
 // Applied reports whether nothing has failed.
@@ -328,7 +329,7 @@ func (v *Vote) Append(b []byte) []byte {
 	for _, left := range v.Left {
 		b = codec.AppendInt(b, left)
 	}
-	return codec.AppendBool(b, v.NeedsClaims)
+	return codec.AppendBool(codec.AppendBool(b, v.NeedsClaims), v.EndsClaim)
 }
 
 func readVote(r *codec.Reader) Vote {
@@ -337,7 +338,7 @@ func readVote(r *codec.Reader) Vote {
 	for range r.UintUpTo(MaxClauses) {
 		v.Left = append(v.Left, r.Int())
 	}
-	v.NeedsClaims = r.Bool()
+	v.NeedsClaims, v.EndsClaim = r.Bool(), r.Bool()
 	return v
 }
 

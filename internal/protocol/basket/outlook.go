@@ -20,8 +20,8 @@ type Outlook struct {
 	Failed int
 	// Takes has those that a slot has tried.
 	Takes []TriedTake
-	// NeedClaims has the slots whose Results say NeedsClaims.
-	NeedClaims []int
+	// NeedClaims has the slots whose Results say NeedsClaims, and EndClaims those that say EndsClaim.
+	NeedClaims, EndClaims []int
 	// Opens is set if the steps begin a further attempt, so that no earlier decision stands.
 	Opens bool
 	// HeldUp is set once the request has had to wait for another.
@@ -65,6 +65,9 @@ func (c *Coordinator) Outlook() (o Outlook) {
 		left := c.parts[i].vote.Left
 		if c.parts[i].vote.NeedsClaims {
 			o.NeedClaims = append(o.NeedClaims, c.parts[i].Slot)
+		}
+		if c.parts[i].vote.EndsClaim {
+			o.EndClaims = append(o.EndClaims, c.parts[i].Slot)
 		}
 		for _, clause := range c.parts[i].clauses {
 			if len(left) > 0 && c.request.Clauses[clause].Verb == Take {

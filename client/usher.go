@@ -13,8 +13,8 @@ type Usher interface {
 	Admit(o basket.Outlook, answer func(yes bool)) (parks bool)
 	// HeldUp is told that the request has had to wait for another.
 	HeldUp()
-	// Opens is told that another attempt begins.
-	Opens()
+	// Reopens is told when an Outlook says so.
+	Reopens()
 	// Review is told from time to time that the request is slow. If it says so, the call ends as soon as its outcome is final,
 	// and must not be used for another.
 	Review() (callsOff bool)
@@ -28,8 +28,8 @@ func usher(u Usher, o *basket.Outlook, held *stepCall) (parks bool) {
 	if o.HeldUp {
 		u.HeldUp()
 	}
-	if o.Opens {
-		u.Opens()
+	if o.Reopens {
+		u.Reopens()
 	}
 	return held != nil && u.Admit(*o, held.admit)
 }

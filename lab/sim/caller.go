@@ -208,7 +208,7 @@ type coordination struct {
 type usher interface {
 	Admit(o basket.Outlook, answer func(yes bool)) (parks bool)
 	HeldUp()
-	Opens()
+	Reopens()
 }
 
 // excusedUntil returns when the time for freeing its keys begins, at the earliest, if a renewal arrives now.
@@ -292,8 +292,8 @@ func (co *coordination) holdBack(steps []basket.Step) []basket.Step {
 	if o.HeldUp {
 		co.usher.HeldUp()
 	}
-	if o.Opens {
-		co.usher.Opens()
+	if o.Reopens {
+		co.usher.Reopens()
 	}
 	answer := func(yes bool) {
 		if yes {

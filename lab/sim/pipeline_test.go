@@ -19,7 +19,7 @@ import (
 // must be those of a model that runs them one at a time, with at most one write of a rival somewhere in between.
 func TestPipelines(t *testing.T) {
 	playSeeds(t, runPipeline, "TracePipeline", 3000, []string{"basket waits to mark", "basket waits to refuse", "basket gives way",
-		"basket checks again", "basket that was passed gives up", "pipeline loses a leader"})
+		"basket waits with its marks", "basket checks again", "basket that was passed gives up", "pipeline loses a leader"})
 }
 
 func TestTracePipeline(t *testing.T) { replay(t, runPipeline) }
@@ -33,6 +33,8 @@ type pipeline struct {
 	rival    *pipedOrder
 	faults   bool
 	releases bool
+	// prompt is set if the gateway is never late.
+	prompt bool
 }
 
 type pipedOrder struct {
@@ -49,6 +51,9 @@ type pipedOrder struct {
 	decisions int
 	// result is empty until it is over.
 	result string
+	// sent and over are when it joined and left. Then is called after that, unless it is nil.
+	sent, over time.Duration
+	then       func(*pipedOrder)
 }
 
 const unapplied = "unapplied"
@@ -173,8 +178,16 @@ func (o *pipedOrder) resume() {
 		request, several, _ := basket.ParseAny(o.args())
 		request.Stepwise, request.Behind, o.verdict = o.request.Stepwise, o.place.Behind(), admission.Send
 		o.caller.conduct(request, several, o, timeout, o.ended)
-		o.after(o.upTo(o.roundTrips(8)), o.HeldUp)
+		o.after(o.slowAfter(), o.HeldUp)
 	}
+}
+
+// slowAfter returns when a gateway lets later baskets mark before one that has started.
+func (p *pipeline) slowAfter() time.Duration {
+	if p.prompt {
+		return 25 * ms
+	}
+	return p.upTo(p.roundTrips(8))
 }
 
 func (o *pipedOrder) start() bool {
@@ -186,7 +199,7 @@ func (o *pipedOrder) start() bool {
 // Admit implements usher. It is at times late, as a gateway's goroutine may be.
 func (o *pipedOrder) Admit(outlook basket.Outlook, answer func(bool)) bool {
 	o.outlook, o.answer = outlook, answer
-	if o.chance(0.05) {
+	if !o.prompt && o.chance(0.05) {
 		o.after(o.upTo(o.roundTrips(2)), func() { o.ask(false) })
 	} else {
 		o.ask(false)
@@ -194,8 +207,8 @@ func (o *pipedOrder) Admit(outlook basket.Outlook, answer func(bool)) bool {
 	return o.answer != nil
 }
 
-// Opens implements usher.
-func (o *pipedOrder) Opens() { o.place.Reopen() }
+// Reopens implements usher.
+func (o *pipedOrder) Reopens() { o.place.Reopen().Run() }
 
 // HeldUp implements usher.
 func (o *pipedOrder) HeldUp() { o.place.Yield().Run() }
@@ -205,6 +218,9 @@ func (o *pipedOrder) ask(isRepeat bool) {
 	o.say(nil, "%s has verdict %d on %+v", o.words[1], verdict, o.outlook)
 	refuses := o.outlook.Intent == basket.Refusing
 	switch {
+	case verdict == admission.Wait && o.outlook.Intent == basket.Committing:
+		o.reach("basket waits with its marks")
+		return
 	case verdict == admission.Wait || verdict == admission.Park:
 		o.reach(map[bool]string{false: "basket waits to mark", true: "basket waits to refuse"}[refuses])
 		wakes.Run()
@@ -240,6 +256,9 @@ func (o *pipedOrder) ended(reply any, err error) {
 	}
 	o.note(reply, err)
 	o.sequence.Leave(&o.place, 0).Run()
+	if o.over = o.now; o.then != nil {
+		o.then(o)
+	}
 }
 
 // note puts a reply in the form that the model gives.

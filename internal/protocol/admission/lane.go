@@ -13,12 +13,9 @@ import (
 type lane struct {
 	slot   uint16
 	stakes []stake
-	// takes counts those of that role, and largestTake is no less than the amount of any.
-	takes int
-	// deferred has the releases that have been made to wait for earlier baskets. Some may have been woken since.
-	deferred    []*Place
+	// largestTake is no less than the amount of any of them.
 	largestTake int64
-	// parked are waiting for any change among the takes, since the units that they would find are for earlier ones.
+	// parked are waiting to start until something changes among the earlier takes. They are in order.
 	parked []*Place
 	// room backs the stakes of most lanes, which only ever have one place.
 	room [3]stake
@@ -34,13 +31,12 @@ func newLane(slot uint16) *lane {
 
 // free is for a lane that is empty.
 func (l *lane) free() {
-	l.stakes, l.deferred = nil, nil
+	l.stakes = nil
 	spareLanes.Put(l)
 }
 
 func (l *lane) add(st stake) {
 	if st.role == takes {
-		l.takes++
 		st.left, l.largestTake = l.leftOf(st.key), max(l.largestTake, st.amount)
 	}
 	outgrows := len(l.stakes) == cap(l.stakes)
@@ -67,7 +63,6 @@ func (l *lane) isAmple(left int64) bool { return left/l.largestTake > int64(len(
 
 // remove takes out a place's stakes. The time is as for Sequence.Leave.
 func (l *lane) remove(from, to int, answered mono.Time) {
-	l.takes -= count(l.stakes[from:to], func(st *stake) bool { return st.role == takes })
 	for i := to; i < len(l.stakes); i++ {
 		l.stakes[i].answered = max(l.stakes[i].answered, answered)
 	}
@@ -81,7 +76,30 @@ func (l *lane) remove(from, to int, answered mono.Time) {
 	l.stakes = l.stakes[to-from:]
 }
 
-func (l *lane) park(p *Place) { l.parked = append(l.parked, p) }
+func (l *lane) park(p *Place) {
+	at, _ := slices.BinarySearchFunc(l.parked, p, inOrder)
+	l.parked = slices.Insert(l.parked, at, p)
+}
+
+// unpark wakes the parked places up to the first that would only park again. What that waits for will change the lane.
+func (l *lane) unpark(wakes Wakes) Wakes {
+	free := slices.IndexFunc(l.parked, l.stillParks)
+	if free < 0 {
+		free = len(l.parked)
+	}
+	wakes = append(wakes, l.parked[:free]...)
+	l.parked = slices.Delete(l.parked, 0, free)
+	return wakes
+}
+
+func (l *lane) stillParks(p *Place) bool {
+	for st, others := range p.stakes {
+		if others.lane == l && st.mustPark(others) {
+			return true
+		}
+	}
+	return false
+}
 
 // A stretch is a place's stakes in one lane. They began at from when they were last seen, and move only towards the front.
 type stretch struct {

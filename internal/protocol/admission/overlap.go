@@ -10,17 +10,21 @@ import (
 // This file is for baskets that overlap. A basket is settled once it has been let commit or save its refusal.
 //
 //  1. It marks after the earlier ones have, unless those are slow, or share only a pool that has plenty. So the slots mostly see them in order.
-//  2. It marks and commits only if each of its pools keeps enough for all the earlier takes that are unsettled.
+//  2. It starts, marks and commits only if each of its pools keeps enough for all the earlier takes that are unsettled. If those
+//     are all marking, their units may have been counted twice, so it waits for them with its marks.
 //  3. A refusal is saved only when the earlier ones are settled and the earlier releases have left. If one of those has
 //     found or left things otherwise, the basket begins again.
 //  4. If a later one has committed, a basket is not refused by a check or a pool that they share. It ends unapplied. That takes a
 //     slow basket, and somebody else's write at that moment. It also does if its decision is turned down, and another would be out of order.
-//  5. A release starts when the earlier takes of its slot are settled. If it ends a claim, the earlier checks there must be settled too
-//     before it commits. Neither holds while the slot has a Crowd of takes.
+//  5. A release starts when the earlier takes of its slot are settled. If it ends a claim, the earlier checks there must be settled
+//     too before it commits. Neither holds in a burst.
 //  6. A basket that relies on a pool which may end with its last claim follows the earlier releases of that slot.
+//
+// So a sold-out pool is served in waves: a burst of releases, then as many takes as there are units, and then all the losers together.
 
-// Crowd is how many takes a slot may have before its releases stop waiting for them. At a sold-out pool, each release and the take
-// that it serves need several commits, so in strict order a longer queue would only grow.
+// Crowd is how many unsettled takes a slot may have before its releases go in bursts. At a sold-out pool, each release and the take
+// that it serves need several commits, so in strict order a longer queue would only grow. In a burst, all the releases that
+// are waiting go with the first, and their units go to the earliest takes.
 const Crowd = 16
 
 // Verdict is what a basket must do about the steps that it has asked to send.
@@ -29,7 +33,7 @@ type Verdict uint8
 const (
 	// Send them, and then Yield.
 	Send Verdict = iota
-	// Wait until it is woken, and ask again. That is only for a round of reads.
+	// Wait until it is woken, and ask again. That is only for baskets that are running.
 	Wait
 	// Park is like Wait, but may last until others have started and ended.
 	Park
@@ -61,11 +65,13 @@ func (p *Place) Yield() Wakes {
 	return wakes
 }
 
-// Reopen is for a basket that begins another attempt by itself. If its commit has been turned down, it needs its units again.
-func (p *Place) Reopen() {
-	if p.phase == committing {
-		p.phase = running
+// Reopen is for a basket that goes back to its checks by itself. It has no marks, and needs its units again.
+func (p *Place) Reopen() Wakes {
+	if p.phase != marking && p.phase != committing {
+		return nil
 	}
+	p.phase = running
+	return p.changed()
 }
 
 // Ask comes before each round of a basket's steps that write. After a Wait or a Park it is repeated with the same Outlook.
@@ -77,6 +83,7 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 	case p.relied:
 		return GiveUp, nil
 	}
+	wasMarking := p.phase == marking
 	p.phase = running
 	for st, others := range p.stakes {
 		if left, tried := st.leftAfter(o); tried && !isRepeat && !st.isOutdated(o) {
@@ -101,8 +108,11 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 		p.phase, p.yields = unstarted, true
 	case verdict == Send && o.Intent != basket.Marking:
 		p.settle(o)
-	case o.Intent == basket.Refusing:
-		return verdict, p.Yield() // It will not mark.
+	case o.Intent == basket.Refusing && (wasMarking || !p.yields):
+		p.yields = true // It will not mark.
+	case verdict == Send, o.Intent == basket.Committing:
+		p.phase = marking
+		return verdict, nil
 	default:
 		return verdict, nil
 	}
@@ -126,12 +136,8 @@ func (p *Place) askToMark(o basket.Outlook) Verdict {
 		}
 	}
 	for st, others := range p.stakes {
-		switch deprives := st.wouldDeprive(others, 0); {
-		case st.isOutdated(o), deprives && o.HeldUp:
+		if st.isOutdated(o) || st.wouldDeprive(others) {
 			return Restart
-		case deprives:
-			others.lane.park(p)
-			return Park
 		}
 	}
 	return Send
@@ -150,22 +156,31 @@ func (st *stake) hasPlenty(others neighbours) bool {
 func (st *stake) isShared() bool { return st.role == checks || st.role == takes }
 
 func (st *stake) marksAfter(earlier *stake) bool {
-	return st.overlaps(earlier) && earlier.place.phase == running && !earlier.place.yields
+	return st.overlaps(earlier) && (earlier.place.phase == running || earlier.place.phase == marking) && !earlier.place.yields
 }
 
 func (p *Place) askToCommit(o basket.Outlook) Verdict {
+	var marksAhead *Place
 	for st, others := range p.stakes {
-		if left, _ := st.leftAfter(o); st.role == takes && !others.lane.isAmple(min(left, st.least)) && min(left, st.least) < st.needed(others) {
+		if st.endsClaim && !st.inBurst && others.nearest(isUnsettledCheck) != nil {
 			return Restart
 		}
-		if st.endsClaim && others.lane.takes <= Crowd && others.nearest(isUnsettledCheck) != nil {
+		left, _ := st.leftAfter(o)
+		if st.role != takes || st.leavesEnough(others, min(left, st.least)) {
+			continue
+		}
+		if others.nearest(func(earlier *stake) bool { return st.isUnsettledRival(earlier) && earlier.place.phase != marking }) != nil {
+			return Restart
+		}
+		if marksAhead = others.nearest(st.isUnsettledRival); marksAhead == nil {
 			return Restart
 		}
 	}
+	if p.sleepsOn(marksAhead) {
+		return Wait
+	}
 	return Send
 }
-
-func isUnsettledCheck(st *stake) bool { return st.role == checks && !st.place.isSettled() }
 
 func (p *Place) askToRefuse(o basket.Outlook) Verdict {
 	for st := range p.stakes {
@@ -175,7 +190,7 @@ func (p *Place) askToRefuse(o basket.Outlook) Verdict {
 	}
 	for st, others := range p.stakes {
 		if int(st.clause) == o.Failed && st.heedsReleases() && p.outwaits(others.nearest(isRelease)) ||
-			int(st.clause) <= o.Failed && st.isShared() && !(st.role == takes && others.lane.takes > Crowd) && p.sleepsOn(others.nearest(st.isUnsettledRival)) {
+			int(st.clause) <= o.Failed && st.isShared() && p.sleepsOn(others.nearest(st.isUnsettledRival)) {
 			return Park
 		}
 	}
@@ -323,13 +338,27 @@ func count(stakes []stake, matches func(*stake) bool) (n int) {
 	return n
 }
 
-// standIns is how many more takes start than a pool has units for, since some are refused for their other clauses.
-const standIns = 4
-
-// wouldDeprive reports whether a take seems to find enough, and to leave too little for all but some of the earlier ones.
-func (st *stake) wouldDeprive(others neighbours, but int64) bool {
-	return st.role == takes && st.left >= st.amount && !others.lane.isAmple(st.left) && st.left-st.amount < st.needed(others)-but*st.amount
+// leavesEnough reports whether so many units will do for the earlier takes that are unsettled.
+func (st *stake) leavesEnough(others neighbours, left int64) bool {
+	return others.lane.isAmple(left) || left >= st.needed(others)
 }
+
+// wouldDeprive reports whether a take seems to find enough, and to leave too little for the earlier ones.
+func (st *stake) wouldDeprive(others neighbours) bool {
+	return st.role == takes && st.left >= st.amount && !st.leavesEnough(others, st.left-st.amount)
+}
+
+// mustPark reports whether a take should not start yet. One that expects to lose can learn nothing while earlier ones are marking.
+func (st *stake) mustPark(others neighbours) bool {
+	if st.role == takes && st.left < st.amount {
+		return others.nearest(func(earlier *stake) bool { return st.overlaps(earlier) && earlier.place.phase == marking }) != nil
+	}
+	return st.wouldDeprive(others)
+}
+
+func isUnsettledCheck(st *stake) bool { return st.role == checks && !st.place.isSettled() }
+
+func isUnsettledTake(st *stake) bool { return st.role == takes && !st.place.isSettled() }
 
 // releaseToFollow returns one that must leave before a basket starts, or nil. At a pool that is empty, that only saves work.
 func (st *stake) releaseToFollow(others neighbours) *Place {
@@ -341,9 +370,9 @@ func (st *stake) releaseToFollow(others neighbours) *Place {
 
 // basketToFollow returns one that must be settled before a release starts, or nil.
 func (st *stake) basketToFollow(others neighbours) *Place {
-	if st.role == releases && others.lane.takes <= Crowd {
+	if st.role == releases && !st.inBurst {
 		return others.nearest(func(earlier *stake) bool {
-			return earlier.role == takes && !earlier.place.isSettled() || st.endsClaim && isUnsettledCheck(earlier)
+			return isUnsettledTake(earlier) || st.endsClaim && isUnsettledCheck(earlier)
 		})
 	}
 	return nil
@@ -356,4 +385,17 @@ func (st *stake) passClaims(others neighbours) {
 			earlier.place.relied = true
 		}
 	}
+}
+
+// beginBurst is for a stake that starts.
+func (st *stake) beginBurst(others neighbours, wakes Wakes) Wakes {
+	if st.role != releases || st.inBurst || count(others.later(), isUnsettledTake) <= Crowd {
+		return wakes
+	}
+	for i := range min(len(others.later()), mostAhead) {
+		if later := &others.later()[i]; isRelease(later) && later.place.phase == unstarted {
+			later.inBurst, wakes = true, later.place.rouse(wakes)
+		}
+	}
+	return wakes
 }

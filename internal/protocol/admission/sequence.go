@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 )
 
 // Sequence orders one connection's requests across slots by key, among themselves and with its other commands. Those others need
@@ -13,7 +14,7 @@ import (
 // A command starts when the earlier ones that conflict with it have left. Two baskets do not conflict by making the same
 // check, or by taking from one pool. They overlap, and overlap.go says how each still gets the result of the order sent.
 //
-// A command waits only for earlier ones, and never while it has marks. Calls must not overlap. Those that return Wakes
+// A command waits only for earlier ones. While it has marks, it waits only for those that are marking, and stops if one of them is held up. Calls must not overlap. Those that return Wakes
 // have ended the waits of those places, and the caller must run them.
 type Sequence struct {
 	// lanes has the stakes of each slot, in the order of their places. None is empty.
@@ -55,6 +56,8 @@ type phase uint8
 const (
 	unstarted phase = iota
 	running
+	// marking lasts from when it is let mark until it is settled, or finds that it cannot be yet.
+	marking
 	committing
 	refusing
 )
@@ -130,9 +133,9 @@ func (p *Place) stakes(yield func(*stake, neighbours) bool) {
 	}
 }
 
-// mostAhead is how many stakes may be ahead of a command that starts. That is some 200 orders, which keep a pool busy. More would
-// only queue at its leader, where their time runs, and every change here would have to look at them all.
-const mostAhead = 384
+// mostAhead is how many stakes may be ahead of a command that starts. That is as many orders as may wait at a pool's leader,
+// and two waves of a busy sale. Every change here has to look at them all.
+const mostAhead = 2 * basket.LongestLine
 
 // mustLeave returns an earlier place that must leave before a command starts, or nil.
 func (p *Place) mustLeave() *Place {
@@ -168,54 +171,34 @@ func (p *Place) conflict() *Place {
 }
 
 // mustSettle returns an earlier place that must be settled before a command starts, or nil.
-func (p *Place) mustSettle() (*Place, *lane) {
+func (p *Place) mustSettle() *Place {
 	for st, others := range p.stakes {
 		if ahead := st.basketToFollow(others); ahead != nil {
-			return ahead, others.lane
+			return ahead
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // MayStart reports whether a command of one slot may be sent, or be sent again.
-func (p *Place) MayStart() bool {
-	unsettled, _ := p.mustSettle()
-	return unsettled == nil && p.mustLeave() == nil
-}
-
-// endDeferrals wakes the releases of those of its slots that have come to have a Crowd.
-func (p *Place) endDeferrals() (wakes Wakes) {
-	for _, own := range p.stretches {
-		if l := own.lane; l.takes > Crowd {
-			for _, release := range l.deferred {
-				wakes = release.rouse(wakes)
-			}
-			l.deferred = nil
-		}
-	}
-	return wakes
-}
+func (p *Place) MayStart() bool { return p.mustLeave() == nil && p.mustSettle() == nil }
 
 // Start reports that of any command. If not, the command is woken later.
 func (p *Place) Start() (starts bool, _ Wakes) {
-	wakes := p.endDeferrals()
-	if p.outwaits(p.mustLeave()) {
-		return false, wakes
-	}
-	if ahead, in := p.mustSettle(); p.sleepsOn(ahead) {
-		in.deferred = append(in.deferred, p)
-		return false, wakes
+	if p.outwaits(p.mustLeave()) || p.sleepsOn(p.mustSettle()) {
+		return false, nil
 	}
 	for st, others := range p.stakes {
-		if st.wouldDeprive(others, standIns) {
+		if st.mustPark(others) {
 			others.lane.park(p)
-			return false, wakes
+			return false, nil
 		}
 	}
 	p.phase, p.behind = running, 0
+	var wakes Wakes
 	for st, others := range p.stakes {
 		st.mayPass, st.mayFail, st.sawRelease, st.least, st.startedLate = false, false, false, unknownLeft, st.passed
-		p.behind = max(p.behind, st.rivalsAhead(others))
+		p.behind, wakes = max(p.behind, st.rivalsAhead(others)), st.beginBurst(others, wakes)
 		st.passClaims(others)
 	}
 	return true, wakes
@@ -267,13 +250,13 @@ func (p *Place) IsAwaited() bool {
 func (p *Place) changed() (wakes Wakes) {
 	wakes, p.sleepers = p.sleepers, nil
 	for _, own := range p.stretches {
-		if l := own.lane; len(l.parked) > 0 {
-			wakes, l.parked = append(wakes, l.parked...), nil
-		}
+		wakes = own.lane.unpark(wakes)
 	}
-	slices.SortFunc(wakes, func(a, b *Place) int { return cmp.Compare(a.number, b.number) })
+	slices.SortFunc(wakes, inOrder)
 	return wakes
 }
+
+func inOrder(a, b *Place) int { return cmp.Compare(a.number, b.number) }
 
 // Leave ends the stay of a command, which has applied or never will, and is not waiting to be woken. The time is when the
 // cluster last answered it, or a command that it waited for. It may be zero.
@@ -282,11 +265,13 @@ func (s *Sequence) Leave(p *Place, answered mono.Time) Wakes {
 		st.tellOfRelease(others)
 	}
 	p.sleepers, p.heirs, p.ahead = append(p.sleepers, p.heirs...), nil, nil
-	wakes := p.changed()
 	for i := range p.stretches {
-		l := p.stretches[i].lane
 		from, to := p.stretches[i].find(p)
-		if l.remove(from, to, answered); len(l.stakes) == 0 {
+		p.stretches[i].lane.remove(from, to, answered)
+	}
+	wakes := p.changed()
+	for _, own := range p.stretches {
+		if l := own.lane; len(l.stakes) == 0 {
 			delete(s.lanes, l.slot)
 			l.free()
 		}

@@ -35,6 +35,8 @@ type stake struct {
 	needsClaims, sawRelease bool
 	// endsClaim is set for a release that has been seen to, or that has no Outlook to tell.
 	endsClaim bool
+	// inBurst is set for a release that goes along with an earlier one.
+	inBurst bool
 }
 
 type role uint8

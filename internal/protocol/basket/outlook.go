@@ -22,8 +22,8 @@ type Outlook struct {
 	Takes []TriedTake
 	// NeedClaims has the slots whose Results say NeedsClaims, and EndClaims those that say EndsClaim.
 	NeedClaims, EndClaims []int
-	// Opens is set if the steps begin a further attempt, so that no earlier decision stands.
-	Opens bool
+	// Reopens is set if the steps begin a further attempt, or wait for another request. No earlier marks or decision then stand.
+	Reopens bool
 	// HeldUp is set once the request has had to wait for another.
 	HeldUp bool
 }
@@ -46,7 +46,7 @@ func (c *Coordinator) Outlook() (o Outlook) {
 	var write *Step
 	for i := range c.steps {
 		s := &c.steps[i]
-		if o.Opens = o.Opens || s.Command == OpenCommand && c.attempts > 1; s.Writes && !s.Tidies {
+		if o.Reopens = o.Reopens || s.Command == OpenCommand && c.attempts > 1 || s.Waits; s.Writes && !s.Tidies {
 			write = s
 		}
 	}

@@ -103,11 +103,12 @@ func (s *span) ask(isRepeat bool) (parks bool) {
 	return false
 }
 
-// Opens implements client.Usher.
-func (s *span) Opens() {
+// Reopens implements client.Usher.
+func (s *span) Reopens() {
 	s.caller.mu.Lock()
-	defer s.caller.mu.Unlock()
-	s.place.Reopen()
+	wakes := s.place.Reopen()
+	s.caller.mu.Unlock()
+	wakes.Run()
 }
 
 // HeldUp implements client.Usher.

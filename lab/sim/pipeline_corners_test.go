@@ -157,3 +157,31 @@ func TestABasketThatReliesOnAPoolsClaimsDoesNotTryAgainAfterALaterRelease(t *tes
 	check.Reopen()
 	check.expect(t, admission.GiveUp, basket.Marking, 0)
 }
+
+func TestABasketWaitsWithItsMarksOnlyWhileTheEarlierOnesAreMarking(t *testing.T) {
+	p := new(scriptedSequence).takers(t, 2)
+	for _, taker := range p {
+		taker.expect(t, admission.Send, basket.Marking, 1)
+		taker.Yield()
+	}
+	p[1].expect(t, admission.Wait, basket.Committing, 0)
+	if wakes := p[0].Reopen(); !slices.Contains(wakes, p[1].Place) {
+		t.Error("it goes on waiting for a basket that is held up")
+	}
+	p[1].expect(t, admission.Restart, basket.Committing, 0)
+}
+
+func TestAReleaseWaitsForTheChecksOfItsSlotOnlyIfItEndsAClaim(t *testing.T) {
+	for want, ends := range map[admission.Verdict][]int{admission.Send: nil, admission.Restart: {slot.Of("p")}} {
+		s := new(scriptedSequence)
+		check, release := s.joining(t, "CAS.DO check IFEQ {p} 4"), s.joining(t, "CAS.DO release DEL {p}last")
+		check.Start()
+		if starts, _ := release.Start(); !starts {
+			t.Fatal("the release waits before it is known to end a claim")
+		}
+		verdict, _ := release.Ask(basket.Outlook{Intent: basket.Committing, EndClaims: ends}, false)
+		if verdict != want {
+			t.Errorf("it ends claims in %v, and has verdict %d", ends, verdict)
+		}
+	}
+}

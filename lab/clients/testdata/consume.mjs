@@ -11,7 +11,7 @@ const tutti = new Redis(`redis://${address}`);
 tutti.on("error", () => {}); // It connects again by itself, and repeats the command.
 
 if (library === "redis-streams-broker") {
-  const joined = await new broker.StreamChannelBroker(tutti, stream).joinConsumerGroup(group);
+  const joined = await new broker.StreamChannelBroker(tutti, stream).joinConsumerGroup(group, "$");
   /** @param {{payload: any, markAsRead: () => Promise<boolean>}[]} entries */
   const print = async entries => {
     for (const entry of entries) {

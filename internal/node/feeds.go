@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,11 @@ const (
 	lookEvery = 250 * time.Millisecond
 	// A survey takes milliseconds. So while no feed can be too large, only one look in this many makes one, for old entries and new leaders.
 	looksPerSurvey = 8
-	// choresAtOnce is how many ensembles trim side by side. Each has one small write under way, so a sale hardly notices.
-	choresAtOnce = 16
+	// Chores are spaced out by these prices, so that a sale hardly notices. They can still delete more pages than a node can lead writes.
+	perChore, perChange = 100 * time.Microsecond, 5 * time.Microsecond
+	choresAtOnce        = 64
+	// choresFor bounds how long other feeds wait for the next survey.
+	choresFor = 2 * time.Second
 )
 
 // SurveyFeeds is core.SurveyFeeds.
@@ -43,17 +47,32 @@ func (n *Node) keepFeeds() {
 			continue
 		}
 		surveyed, fullAt = feeds, bytes+survey.Spare()
-		var chores errgroup.Group
-		chores.SetLimit(choresAtOnce)
-		for _, chore := range survey.Chores(n.TimeOfDay()) {
-			chores.Go(func() error {
-				for n.runInLane(chore.Ensemble, chore.Task) && !chore.Done() {
-				}
-				return nil
-			})
+		if chores := survey.Chores(n.TimeOfDay()); len(chores) > 0 {
+			n.doChores(chores)
+			fullAt = 0 // The next survey finds what is left, or has failed.
 		}
-		_ = chores.Wait() // The next survey finds what has failed.
 	}
+}
+
+// doChores goes through as many as fit in choresFor.
+func (n *Node) doChores(chores []recorder.Chore) {
+	var running errgroup.Group
+	running.SetLimit(choresAtOnce)
+	var spent atomic.Int64
+	began := time.Now()
+	// awaitTurn pays for a write, and reports whether there is time for it.
+	awaitTurn := func(changes int) bool {
+		at := max(time.Duration(spent.Add(int64(perChore+perChange*time.Duration(changes)))), time.Since(began))
+		return at < choresFor && wait.For(n.closing, at-time.Since(began))
+	}
+	for i := 0; i < len(chores) && awaitTurn(0); i++ {
+		running.Go(func() error {
+			for chore := chores[i]; n.runInLane(chore.Ensemble, chore.Task) && awaitTurn(chore.Changes()) && !chore.Done(); {
+			}
+			return nil
+		})
+	}
+	_ = running.Wait() // There are no errors.
 }
 
 // runInLane is Run under the lock of one lane. It reports whether the op was done. If not, it may still be running.

@@ -89,7 +89,7 @@ func LagOf(f *meta.Feed, stocks []Stock, unacknowledged map[quorum.EnsembleID]ui
 	// An even pace hides a burst, and counting what is unread hides one ensemble that is stuck.
 	bytes := max(float64(BytesSince(stocks, oldest)), float64(BytesSince(stocks, 0))*unread/max(served, 1))
 	l.Age = time.Duration(milliseconds(now)-oldest) * time.Millisecond
-	l.Used = min(max(l.Age.Seconds()/f.Keep.Seconds(), bytes/float64(f.MaxMemory-f.MaxMemory/trimParts)), 1)
+	l.Used = min(max(l.Age.Seconds()/f.Keep.Seconds(), bytes/float64(trimmedSize(f))), 1)
 	if l.Trimmed {
 		l.Used = 1
 	}

@@ -130,7 +130,8 @@ func TestALeaderWithOldMetadataEndsNoFeed(t *testing.T) {
 		t.Error("settings from before the feed have ended it")
 	}
 	l.run(&Step{Order: feed.Order{Verb: feed.Create, Feed: seats.Name, Group: "g", Life: feed.Life{Feed: seats.ID}, Cursors: []feed.Cursor{{Next: 1}}}, Ensembles: 1})
-	if l.finish(&adoption{settings: settings(6)}); l.keys.Len() != 1 || l.keys.Records().Feeds != 0 {
+	l.finish(&adoption{settings: settings(6)})
+	if l.finish(new(erasure)); l.keys.Len() != 1 || l.keys.Records().Feeds != 0 {
 		t.Errorf("a removed feed leaves %d entries", l.keys.Len()-1)
 	}
 }

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -15,10 +16,10 @@ import (
 // So a busy ensemble may have nearly all of a feed's memory, and it is the oldest entries on the node that go.
 
 const (
-	// A feed that is too large, or too old, loses one part in this many. So trimming takes few writes.
-	trimParts = 8
+	// A feed that is too large, or too old, loses one part in this many, so that trimming takes few writes. A large one loses less.
+	trimParts, mostTrimmedBytes = 8, 32 << 20
 	// trimmedPerWrite bounds the pages that one write deletes.
-	trimmedPerWrite = 256
+	trimmedPerWrite = 1024
 )
 
 // A Survey is what a node's peers hold of each feed.
@@ -42,12 +43,29 @@ type Stock struct {
 type Chore struct {
 	Ensemble quorum.EnsembleID
 	Task
+	// need is about how many bytes it frees of a feed that goes on.
+	need int64
 }
 
 // A Task is an op that is to be run again until it is done. It is safe to give up, or to run late.
 type Task interface {
 	kv.Op
+	// Done and Changes are of its last run.
 	Done() bool
+	Changes() int
+}
+
+type progress struct {
+	done    bool
+	changes int
+}
+
+func (p *progress) Done() bool   { return p.done }
+func (p *progress) Changes() int { return p.changes }
+
+// trimmedSize returns how much of a full feed is left.
+func trimmedSize(f *meta.Feed) int64 {
+	return f.MaxMemory - min(f.MaxMemory/trimParts, mostTrimmedBytes)
 }
 
 // NewSurvey begins one, given the node's copy of the cluster's settings.
@@ -72,30 +90,35 @@ func (s *Survey) Add(id quorum.EnsembleID, keys *table.Table, leads bool, commit
 	}
 	r := stored.Fields()
 	revision, feeds := meta.Revision(r.Uint()), r.Bytes()
-	if hasRetired := r.More(); hasRetired || revision < s.settings.Revision && string(feeds) != string(s.settings.Feeds) {
-		s.chores = append(s.chores, Chore{id, &adoption{settings: s.settings}})
+	if revision < s.settings.Revision && string(feeds) != string(s.settings.Feeds) {
+		s.chores = append(s.chores, Chore{id, &adoption{settings: s.settings}, math.MaxInt64})
+	} else if hasRetired := r.More(); hasRetired {
+		s.chores = append(s.chores, Chore{id, new(erasure), 0})
 	}
 }
 
-// Chores returns what the node's leaders are to do. Now is zero if the time of day is not known.
+// Chores returns what the node's leaders are to do, the most urgent first. Now is zero if the time of day is not known.
 func (s *Survey) Chores(now table.Wall) []Chore {
 	chores := s.chores
 	for i, f := range s.Feeds {
 		keep, cutoff := uint64(f.Keep.Milliseconds()), uint64(0)
 		if total := BytesSince(s.Stocks[i], 0); total > f.MaxMemory {
-			cutoff = uint64(sort.Search(math.MaxInt64/1000, func(t int) bool { return BytesSince(s.Stocks[i], uint64(t)) <= f.MaxMemory-f.MaxMemory/trimParts }))
+			cutoff = uint64(sort.Search(math.MaxInt64/1000, func(t int) bool { return BytesSince(s.Stocks[i], uint64(t)) <= trimmedSize(&f) }))
 		}
 		for _, stock := range s.Stocks[i] {
 			switch {
 			case !stock.Serves || stock.First == stock.Next:
 			case stock.Oldest+keep+keep/trimParts < milliseconds(now) && cutoff+keep <= milliseconds(now):
-				chores = append(chores, Chore{stock.Ensemble, &trim{feed: f.ID, before: milliseconds(now) - keep, bytes: math.MaxInt64}})
+				before := milliseconds(now) - keep
+				chores = append(chores, Chore{stock.Ensemble, &trim{feed: f.ID, before: before, bytes: math.MaxInt64}, stock.Bytes - stock.BytesSince(before)})
 			case stock.Oldest < cutoff:
 				// The estimate may be far out. Both bounds hold, and what they spare is found by the next survey.
-				chores = append(chores, Chore{stock.Ensemble, &trim{feed: f.ID, before: cutoff, bytes: stock.Bytes - stock.BytesSince(cutoff)}})
+				excess := stock.Bytes - stock.BytesSince(cutoff)
+				chores = append(chores, Chore{stock.Ensemble, &trim{feed: f.ID, before: cutoff, bytes: excess}, excess})
 			}
 		}
 	}
+	slices.SortStableFunc(chores, func(a, b Chore) int { return cmp.Compare(b.need, a.need) })
 	return chores
 }
 
@@ -132,11 +155,10 @@ type trim struct {
 	feed, before uint64
 	bytes        int64
 	// leaves is the size at which the shelf is to be left, once the first run has set it.
-	leaves     int64
-	began, end bool
+	leaves int64
+	began  bool
+	progress
 }
-
-func (t *trim) Done() bool { return t.end }
 
 func (t *trim) Run(txn *kv.Txn) {
 	tx := kv.Raw{Txn: txn}
@@ -146,50 +168,37 @@ func (t *trim) Run(txn *kv.Txn) {
 	if !t.began {
 		t.began, t.leaves = true, shelf.Bytes-t.bytes
 	}
-	deleted := 0
-	for t.end = true; shelf.First < shelf.Next; deleted++ {
+	for t.progress = (progress{done: true}); shelf.First < shelf.Next; t.changes++ {
 		p := mustFind(b.Keys, t.feed, shelf.First)
 		// Readers take First for committed, so only a committed page may be passed.
 		if shelf.Oldest = p.time; p.time >= t.before || shelf.Bytes <= t.leaves || p.version > b.Committed {
 			break
 		}
-		if deleted == trimmedPerWrite {
-			t.end = false
+		if t.changes == trimmedPerWrite {
+			t.done = false
 			break
 		}
 		tx.Change(table.Entry{Key: pageName(nil, t.feed, p.first)})
 		shelf.First, shelf.Bytes = p.first+p.count, shelf.Bytes-p.needs
 	}
-	if deleted > 0 && version != 0 {
+	if t.changes > 0 && version != 0 {
 		tx.Change(hidden(shelfName(nil, t.feed), shelf.append(nil), b.Next))
 	}
 }
 
-// adoption brings the catalog up to some settings, and then deletes what is left of the feeds that have been removed.
+// adoption brings the catalog up to some settings.
 type adoption struct {
 	settings *meta.Cluster
-	end      bool
+	progress
 }
-
-func (a *adoption) Done() bool { return a.end }
 
 func (a *adoption) Run(txn *kv.Txn) {
-	tx := kv.Raw{Txn: txn}
+	tx, feeds := kv.Raw{Txn: txn}, a.settings.Feeds.List()
 	tx.Urge(kv.Settling)
 	c := readCatalog(load(tx, catalogName))
-	switch {
-	case c.revision < a.settings.Revision && meta.FeedsOf(c.feeds) != a.settings.Feeds:
-		c.adopt(tx, a.settings)
-		tx.Change(c.entry(tx.Basis().Next))
-	case len(c.retired) > 0 && erase(tx, c.retired[0]):
-		c.retired = c.retired[1:]
-		tx.Change(c.entry(tx.Basis().Next))
+	if a.done = true; c.revision >= a.settings.Revision {
+		return
 	}
-	a.end = len(c.retired) == 0 || len(tx.Changes()) == 0
-}
-
-func (c *catalog) adopt(tx kv.Raw, settings *meta.Cluster) {
-	feeds := settings.Feeds.List()
 	for _, old := range c.feeds {
 		if !slices.ContainsFunc(feeds, func(f meta.Feed) bool { return f.ID == old.ID }) {
 			c.retired = append(c.retired, old.ID)
@@ -200,7 +209,22 @@ func (c *catalog) adopt(tx kv.Raw, settings *meta.Cluster) {
 			tx.Change(hidden(name, Shelf{Newest: milliseconds(tx.Now()), newestAt: tx.Basis().Now.Elapsed}.append(nil), tx.Basis().Next))
 		}
 	}
-	c.revision, c.feeds = settings.Revision, feeds
+	c.revision, c.feeds = a.settings.Revision, feeds
+	tx.Change(c.entry(tx.Basis().Next))
+}
+
+// erasure deletes what is left of the feeds that have been removed.
+type erasure struct{ progress }
+
+func (e *erasure) Run(txn *kv.Txn) {
+	tx := kv.Raw{Txn: txn}
+	tx.Urge(kv.Settling)
+	c := readCatalog(load(tx, catalogName))
+	if len(c.retired) > 0 && erase(tx, c.retired[0]) {
+		c.retired = c.retired[1:]
+		tx.Change(c.entry(tx.Basis().Next))
+	}
+	e.progress = progress{len(c.retired) == 0 || len(tx.Changes()) == 0, len(tx.Changes())}
 }
 
 // erase deletes some of a retired feed, and reports whether that was the last of it.

@@ -126,7 +126,7 @@ func TestASellerCannotTakeTheRoomThatAnothersHoldsNeed(t *testing.T) {
 	gateway := devtest.Gateway(t, s.Cluster)
 	big, small := s.seller(gateway, "big", ""), s.seller(gateway, "small", "")
 	stored, refusal := s.fill(big, "big:")
-	if wantError(t, refusal, "OOM user big has most of a node's room"); stored*1440 < 26<<20 {
+	if wantError(t, refusal, "OOM user big has its share of a node"); stored*1440 < 26<<20 {
 		t.Errorf("only %d values were stored", stored)
 	}
 	for i := range 200 {

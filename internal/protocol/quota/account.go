@@ -51,7 +51,7 @@ func (a *Account) renew(u User, k *Keyspace, o owner, shared bool) {
 	a.refusals = [...]string{
 		OverMemory: fmt.Sprintf("user %s has reached its --max-memory of %s; delete some of its keys, or raise that with `tutti user set`. %s", u.Name, mebibytes(u.Memory), stillWork),
 		OverWrites: fmt.Sprintf("user %s has reached its --max-writes of %d a second; send fewer, or raise that with `tutti user set`. %s", u.Name, u.Writes, stillWork),
-		OverShare:  fmt.Sprintf("user %s has most of a node's room, and the rest is kept for other users; delete some of its keys, or give the cluster more room. %s", u.Name, stillWork),
+		OverShare:  fmt.Sprintf("user %s has its share of a node that is nearly full, and the rest is kept for other users; delete some of its keys, or give the cluster more room. %s", u.Name, stillWork),
 	}
 }
 

@@ -29,6 +29,8 @@ type Tally struct {
 	// reached is the first place that has not been counted, or End.
 	reached uint64
 	role    Role
+	// room backs parts while they are few, which spares each write a wait for memory.
+	room [3]part
 }
 
 // End is beyond the place of every key.
@@ -40,7 +42,11 @@ type part struct {
 }
 
 // NewTally returns one that has counted nothing, and is Apart.
-func (k *Keyspace) NewTally() *Tally { return &Tally{keyspace: k} }
+func (k *Keyspace) NewTally() *Tally {
+	t := &Tally{keyspace: k}
+	t.parts = t.room[:0]
+	return t
+}
 
 // IsOf reports whether t, which may be nil, goes by a Keyspace.
 func (t *Tally) IsOf(k *Keyspace) bool { return t != nil && t.keyspace == k }
@@ -50,7 +56,9 @@ func (t *Tally) Clone() *Tally {
 	if t == nil {
 		return nil
 	}
-	return &Tally{keyspace: t.keyspace, parts: slices.Clone(t.parts), reached: t.reached}
+	clone := t.keyspace.NewTally()
+	clone.parts, clone.reached = append(clone.parts, t.parts...), t.reached
+	return clone
 }
 
 // Change is told of an entry that is stored or, with a negative Use, let go.

@@ -76,11 +76,17 @@ func (t *Table) Prefetch(step Step, h *Hint) (more bool) {
 	if t.keys == 0 || h.hash == 0 {
 		return false
 	}
+	if h.Write {
+		t.prefetchTally(step)
+	}
 	return t.directory.prefetch(step, tagOf(h.hash), h.Write, 3*usualRecord)
 }
 
 // Prefetch is Table.Prefetch for the first keys of a write that has been read, from the step FromPeer on.
-func (w *Write) Prefetch(step Step, t *Table) { w.prefetch(step, t, 0, HintsPerRequest) }
+func (w *Write) Prefetch(step Step, t *Table) {
+	t.prefetchTally(step)
+	w.prefetch(step, t, 0, HintsPerRequest)
+}
 
 // prefetchRest is called before each key is applied. It loads those of a long write, such as a sweep, several at a time.
 func (w *Write) prefetchRest(t *Table, next int) {

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 
+	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/quota"
 )
 
@@ -13,6 +14,12 @@ func (t *Table) Tally() *quota.Tally { return t.tally }
 func (t *Table) SetTally(tally *quota.Tally) {
 	if t.tally = tally; tally != nil && t.keys == 0 {
 		tally.Reach(quota.End)
+	}
+}
+
+func (t *Table) prefetchTally(step Step) {
+	if step == FromPeer && t.tally != nil {
+		prefetch.ToWrite(t.tally, t.tally)
 	}
 }
 

@@ -108,6 +108,14 @@ groups:
           summary: "{{ $labels.instance }} does not know the time of day, or soon will not. Without it, it refuses what needs a date, such as PXAT. Holds with a duration go on."
           action: Half of the fleet must be in its reach, with clocks that agree. Run "tutti status", which names the nodes that are missing.
 
+      - alert: TuttiUserAtItsLimit
+        expr: sum by (job, user, limit) (rate(tutti_user_refusals_total[2m])) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes of the user {{ $labels.user }} are being refused, for its limit: {{ $labels.limit }}."
+          action: Run tutti user list. Raise the limit with tutti user set or, if it is the share, give the cluster more room.
+
       - alert: TuttiNearlyFull
         expr: >
           (tutti_key_bytes > 0.8 * tutti_memory_limit_bytes and tutti_memory_limit_bytes > 0)

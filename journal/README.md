@@ -117,6 +117,8 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [tls](tls.md), [backup](backup.md), [console](console.md) | security; versions across a restore; what operators see |
 | [seeing-why](seeing-why.md) | sampling tags, clients and the stages of a write; who keeps the history |
 | [users](users.md) | named users and their prefixes; a fast hash; revoking open connections; reloading files |
+| [quotas](quotas.md) | a user's memory by its prefixes; a poll from the root; room for the others' holds; sharing a rate |
+| [floods-between-sellers](floods-between-sellers.md) | a refused flood hurt most; the brake's floor had hidden a headroom that never rose; the guesses that stay |
 | [rolling-upgrades](rolling-upgrades.md) | one version for all formats; a stamp on the disk and a byte in each frame; testing against a release that does not exist |
 | [names-and-readiness](names-and-readiness.md) | going on without DNS; no readiness or leadership until a node has been dialled; Kubernetes |
 | [peer-and-http-ports](peer-and-http-ports.md) | floods of connections; descriptors; why passwords need TLS |

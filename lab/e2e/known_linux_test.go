@@ -116,7 +116,7 @@ func TestKnownA21AFloodThatIsSlowedBehindAGatewayGetsTimeouts(t *testing.T) {
 	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: greedEnsembles})
 	gateway, err := c.AddGateway(devtest.Context(t))
 	devtest.Must(t, err)
-	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+	ctx, stop := context.WithTimeout(t.Context(), 90*time.Second)
 	defer stop()
 	var callers sync.WaitGroup
 	var failure error

@@ -278,6 +278,8 @@ func TestAlertsUseMetricsThatExist(t *testing.T) {
 	ca, password := auth.ClientFiles(credentials, auth.Read)
 	_, err := c.Admin(t.Context(), "feed", "add", "seats", "--prefix", "hall:", "--max-memory", "1MB")
 	must(t, err)
+	_, err = c.Admin(t.Context(), "user", "add", "shop", "--role", "write", "--max-writes", "1")
+	must(t, err)
 	reader := client.Options{Addrs: c.Address()}
 	reader.TLS, err = auth.ClientTLS(ca)
 	must(t, err)

@@ -51,38 +51,60 @@ func serveFloor(addr, path string) error {
 	return err
 }
 
-// measureFloor sends one message at a time, a millisecond after the last answer, so that it too
-// pays for waking an idle server. The waits are reported as those of winning holds.
-func (t *trial) measureFloor(ctx context.Context, step string, length time.Duration) error {
+// floor is a connection to the floor's server, which takes only one.
+type floor struct{ net.Conn }
+
+func (t *trial) startFloor(ctx context.Context) (f floor, err error) {
 	if err := t.spawn("floor", "", floorRole, t.addr(floorPort), filepath.Join(t.data, "floor")); err != nil {
-		return err
+		return f, err
 	}
 	starting, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	var conn net.Conn
-	err := devcluster.Until(starting, 20*time.Millisecond, func() (err error) {
-		conn, err = net.Dial("tcp", t.addr(floorPort))
+	err = devcluster.Until(starting, 20*time.Millisecond, func() (err error) {
+		f.Conn, err = net.Dial("tcp", t.addr(floorPort))
 		return err
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		t.cleanUp = append(t.cleanUp, func() { f.Close() })
 	}
-	defer conn.Close()
+	return f, err
+}
 
-	var waits onsale.Histogram
+// probe sends one message at a time, a pause after the last answer, so that it too pays for waking an idle server.
+func (f floor) probe(ctx context.Context, length, pause time.Duration, note func(sent time.Time, took time.Duration)) error {
 	message := make([]byte, floorMessage)
-	for began := time.Now(); time.Since(began) < length && ctx.Err() == nil; time.Sleep(time.Millisecond) {
+	for began := time.Now(); time.Since(began) < length && ctx.Err() == nil; time.Sleep(pause) {
 		sent := time.Now()
-		if _, err := conn.Write(message); err != nil {
+		if _, err := f.Write(message); err != nil {
 			return err
 		}
-		if _, err := io.ReadFull(conn, message); err != nil {
+		if _, err := io.ReadFull(f, message); err != nil {
 			return err
 		}
-		waits.Add(time.Since(sent))
+		note(sent, time.Since(sent))
 	}
-	t.addWaits(step, &waits, length)
 	return ctx.Err()
+}
+
+// slowestEachSecond probes beside a load, which it hardly adds to. The result goes by Unix seconds.
+func (f floor) slowestEachSecond(ctx context.Context, length time.Duration) (map[int64]time.Duration, error) {
+	slowest := map[int64]time.Duration{}
+	return slowest, f.probe(ctx, length, 5*time.Millisecond, func(sent time.Time, took time.Duration) {
+		slowest[sent.Unix()] = max(slowest[sent.Unix()], took)
+	})
+}
+
+// measureFloor reports the waits as those of winning holds.
+func (t *trial) measureFloor(ctx context.Context, step string, length time.Duration) (floor, error) {
+	f, err := t.startFloor(ctx)
+	if err != nil {
+		return f, err
+	}
+	var waits onsale.Histogram
+	if err = f.probe(ctx, length, time.Millisecond, func(_ time.Time, took time.Duration) { waits.Add(took) }); err == nil {
+		t.addWaits(step, &waits, length)
+	}
+	return f, err
 }
 
 func (t *trial) addWaits(step string, waits *onsale.Histogram, length time.Duration) {

@@ -62,14 +62,14 @@ func sharedMorning(ctx context.Context, t *trial) error {
 	if t.cluster.dev == nil || length < 3*freezeLength {
 		return fmt.Errorf("it needs the system tutti, tutti-tls or baseline, and a -duration of at least %v", 3*freezeLength)
 	}
-	if err := t.measureFloor(ctx, "floor", 2*time.Second); err != nil {
+	disk, err := t.measureFloor(ctx, "floor", 2*time.Second)
+	if err != nil {
 		return err
 	}
 	if err := t.storeSeats(ctx, morningSeats); err != nil {
 		return err
 	}
 	bots := winning(t.closed(0, 1))
-	var err error
 	if bots.Connect, err = t.connectBots(ctx); err != nil {
 		return err
 	}
@@ -80,7 +80,8 @@ func sharedMorning(ctx context.Context, t *trial) error {
 	plan := openings(length, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	sales, errs := make([]*onsale.Report, len(plan)), make([]error, len(plan))
 	var pool *onsale.Report
-	var poolErr error
+	var poolErr, probeErr error
+	var bare map[int64]time.Duration
 	var running sync.WaitGroup
 	for i, o := range plan {
 		running.Go(func() {
@@ -100,16 +101,15 @@ func sharedMorning(ctx context.Context, t *trial) error {
 		wait.For(ctx, freezeLength)
 		n.Thaw()
 	})
+	running.Go(func() { bare, probeErr = disk.slowestEachSecond(ctx, time.Until(began)+length) })
 	err = t.measure(ctx, "bots", bots)
 	running.Wait()
-	if err = errors.Join(append(errs, err, poolErr)...); err != nil {
+	if err = errors.Join(append(errs, err, poolErr, probeErr)...); err != nil {
 		return err
 	}
 	m := judgeMorning(append(sales, pool), t.last().Report, frozenAt)
 	t.add(&result{Step: "fans", Report: m.all, PerSecond: float64(m.all.Summary.Answered()) / m.all.Summary.Seconds})
-	if t.verbose {
-		m.printSeconds(os.Stdout)
-	}
+	m.printSeconds(os.Stdout, bare, t.verbose)
 	fmt.Printf("morning, %s, run %d: %v\n", t.system, t.run, m)
 	return nil
 }

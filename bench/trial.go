@@ -88,7 +88,8 @@ func (t *trial) hold(ctx context.Context, s scenario) (err error) {
 		if s.name == "onset" {
 			break
 		}
-		return t.measureFloor(ctx, "", cmp.Or(t.duration, 10*time.Second))
+		_, err = t.measureFloor(ctx, "", cmp.Or(t.duration, 10*time.Second))
+		return err
 	default:
 		err = fmt.Errorf("there is no such system: choose from %s", strings.Join(systemNames, ", "))
 	}

@@ -66,11 +66,15 @@ func (m morning) String() string {
 		100*m.answered(), fans.OutageMs, 100*float64(fans.Holds.Count)/float64(fans.Holds.Count+bots.Holds.Count))
 }
 
-func (m morning) printSeconds(w io.Writer) {
-	fmt.Fprintln(w, "second, hold p50 and p99, read p99, lag p99, outage, bots' writes")
+// printSeconds lists the slow ones, or all, each with the slowest bare sync that began in it. That is no part of the verdict.
+func (m morning) printSeconds(w io.Writer, bare map[int64]time.Duration, all bool) {
+	fmt.Fprintln(w, "second, hold p50 and p99, read p99, lag p99, outage, bots' writes, slowest bare sync")
 	for i, second := range m.all.Timeline {
 		from, to := time.Unix(second.Unix, 0), time.Unix(second.Unix+1, 0)
 		s := m.all.Between(from, to)
-		fmt.Fprintf(w, "%3d %6.1f %6.1f %6.1f %6.1f %5.0f %7d\n", i, s.Holds.P50, s.Holds.P99, s.Reads.P99, s.Lag.P99, s.OutageMs, m.bots.Between(from, to).Answered())
+		if all || max(s.Holds.P99, s.Reads.P99) > mostP99 {
+			fmt.Fprintf(w, "%3d %6.1f %6.1f %6.1f %6.1f %5.0f %7d %6.1f\n", i, s.Holds.P50, s.Holds.P99, s.Reads.P99, s.Lag.P99, s.OutageMs,
+				m.bots.Between(from, to).Answered(), bare[second.Unix].Seconds()*1000)
+		}
 	}
 }

@@ -186,9 +186,17 @@ func (o *Order) Append(b []byte) []byte {
 
 // ReadOrder decodes what Order.Append wrote.
 func ReadOrder(r *codec.Reader) Order {
-	return Order{Verb(r.UintUpTo(int(Sum))), readName(r), readName(r), readName(r), readLife(r), r.Fixed(), uint32(r.Uint()),
+	o := Order{Verb(r.UintUpTo(int(Sum))), readName(r), readName(r), readName(r), readLife(r), r.Fixed(), uint32(r.Uint()),
 		readList(r, slot.Count, readCursor), ReadPending(r),
 		Selection{readID(r), readID(r), r.UintUpTo(MaxCount), readName(r), time.Duration(r.Int())}}
+	// An order that came back to one ensemble again and again would hold its home's lock for long.
+	var seen [slot.Count]bool
+	for i, e := range o.Entries {
+		ensemble := e.ID.Ensemble()
+		r.Require(!seen[ensemble] || o.Entries[i-1].ID.Ensemble() == ensemble && o.Entries[i-1].ID.Compare(e.ID) <= 0)
+		seen[ensemble] = true
+	}
+	return o
 }
 
 // Append encodes s.

@@ -65,8 +65,9 @@ func (s *Step) run(tx kv.Raw) feed.Fault {
 	}
 	switch o.Verb {
 	case feed.Look:
-		for _, c := range o.Cursors {
-			s.Result.Cursors = append(s.Result.Cursors, s.all.cursor(s.group, c.Ensemble).Cursor)
+		for _, asked := range o.Cursors {
+			c, _ := s.all.position(s.group, asked.Ensemble)
+			s.Result.Cursors = append(s.Result.Cursors, c.Cursor)
 		}
 	case feed.Move:
 		s.move(s.latestGeneration())

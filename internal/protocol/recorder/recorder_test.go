@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/codec/codectest"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/feed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -165,4 +167,34 @@ func TestAFullFeedLosesTheOldestEntriesOnItsNode(t *testing.T) {
 	if total := BytesSince(stocks, 0); total > seats.MaxMemory || total < seats.MaxMemory*3/4 || stocks[1].First != 1 || stocks[0].First == 0 {
 		t.Errorf("the shelves are %+v", stocks)
 	}
+}
+
+// FuzzOrders sends any orders to a feed's home, as a user who may only read could.
+func FuzzOrders(f *testing.F) {
+	life, entries := feed.Life{Feed: seats.ID, Token: 1}, []feed.Pending{{ID: feed.NewID(5, 1, 0), KeyHash: 3}, {ID: feed.NewID(5, 1, 1), KeyHash: 3}}
+	var orders []byte
+	for token, verb := range []feed.Verb{feed.Look, feed.Create, feed.Deliver, feed.Claim, feed.List, feed.Sum, feed.Acknowledge, feed.Move, feed.Destroy} {
+		o := feed.Order{Verb: verb, Feed: seats.Name, Group: "g", Consumer: "c", Life: life, Token: uint64(token), Entries: entries,
+			Cursors: []feed.Cursor{{Ensemble: 2, Next: 4}}, Selection: feed.Selection{To: feed.LastID, Count: 1}}
+		orders = o.Append(orders)
+		f.Add(orders)
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		l := newLeader()
+		for r := codec.NewReader(input); r.More(); {
+			step := &Step{Order: feed.ReadOrder(&r), Ensembles: 3}
+			if r.Err() != nil {
+				break
+			}
+			codectest.RoundTrip(t, step.Order, func(o feed.Order, b []byte) []byte { return o.Append(b) }, feed.ReadOrder)
+			l.run(step)
+			if _, ok := codectest.Decode(t, step.Result.Append(nil), func(s feed.Result, b []byte) []byte { return s.Append(b) }, feed.ReadResult); !ok {
+				t.Fatalf("%+v cannot be read", step.Result)
+			}
+		}
+		l.finish(&adoption{settings: settings(6)})
+		if l.finish(new(erasure)); l.keys.Len() > 0 {
+			t.Errorf("a removed feed leaves %d entries", l.keys.Len())
+		}
+	})
 }

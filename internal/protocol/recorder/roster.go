@@ -67,7 +67,7 @@ func (all *roster) freeNumber() (number int) {
 func (all *roster) destroy(at int) {
 	g := &all.groups[at]
 	for ensemble := range g.ensembles {
-		if c := all.cursor(g, ensemble); c.Version != 0 {
+		if c, _ := all.position(g, ensemble); c.Version != 0 {
 			all.tx.Change(table.Entry{Key: c.name})
 		}
 	}
@@ -84,14 +84,20 @@ type cursor struct {
 	counted int
 }
 
-func (all *roster) cursor(g *group, ensemble int) *cursor {
-	c := &cursor{name: codec.AppendUint(codec.AppendUint(rosterName(all.feed), g.number), ensemble)}
-	stored := load(all.tx, c.name)
+// position returns a cursor without its pending entries, and those still encoded.
+func (all *roster) position(g *group, ensemble int) (cursor, codec.Reader) {
+	name := codec.AppendUint(codec.AppendUint(rosterName(all.feed), g.number), ensemble)
+	stored := load(all.tx, name)
 	r := stored.Fields()
-	c.Cursor = feed.Cursor{Ensemble: ensemble, Next: r.Uint(), Version: uint64(stored.Version)}
+	c := cursor{name: name, Cursor: feed.Cursor{Ensemble: ensemble, Next: r.Uint(), Version: uint64(stored.Version)}}
+	return c, r
+}
+
+func (all *roster) cursor(g *group, ensemble int) *cursor {
+	c, r := all.position(g, ensemble)
 	c.pending = feed.ReadPending(&r)
 	c.counted = len(c.pending)
-	return c
+	return &c
 }
 
 // store leaves the roster to be saved.

@@ -66,6 +66,8 @@ Every flag is also an environment variable, unless its help says otherwise:
 		backupCommand(),
 		restoreCommand(),
 		exportCommand(),
+		importCommand(),
+		deleteCommand(),
 		openCommand(),
 		guardCommand(),
 		benchCommand(),
@@ -88,6 +90,12 @@ func groupCommand(use, short string, members ...*cobra.Command) *cobra.Command {
 
 // notFromEnvironment annotates a flag that no variable may set, as when that means something else to another command.
 const notFromEnvironment = "not from the environment"
+
+func onlyAsFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.Flags().SetAnnotation(name, notFromEnvironment, nil))
+	}
+}
 
 // serviceLink matches what Kubernetes sets in every pod for a Service with a name such as tutti-http.
 var serviceLink = regexp.MustCompile(`^\w+_PORT=(tcp|udp|sctp)://`)

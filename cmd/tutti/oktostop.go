@@ -33,7 +33,7 @@ It changes nothing and reserves nothing, so let only one person or script stop n
 	})
 	flags := cmd.Flags()
 	flags.StringArrayVar(&zones, "zone", nil, "also every node in this `zone`; TUTTI_ZONE is a node's own, and is not read")
-	cobra.CheckErr(flags.SetAnnotation("zone", notFromEnvironment, nil))
+	onlyAsFlags(cmd, "zone")
 	flags.DurationVar(&within, "wait", 0, "keep asking for up to this long, until the exit status would be 0")
 	return cmd
 }

@@ -86,7 +86,7 @@ Exit status 78 means that starting it again will not help; the message says what
 	// real cluster either could lose every sale. Only "tutti dev" gives it. See journal/string-commands.md.
 	flags.BoolVar(&f.Dev, "started-by-dev", false, "")
 	cobra.CheckErr(flags.MarkHidden("started-by-dev"))
-	cobra.CheckErr(flags.SetAnnotation("started-by-dev", notFromEnvironment, nil))
+	onlyAsFlags(cmd, "started-by-dev")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 	flags.TextVar(&f.logLevel, "log-level", logLevel{}, "the lowest `level` to log: debug, info, warn or error")
 	cobra.CheckErr(cmd.MarkFlagRequired("name"))

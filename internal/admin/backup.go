@@ -144,6 +144,8 @@ func (s *Server) run(ctx context.Context, ensemble int, op kv.Op) error {
 		return err
 	case outcome == kv.Full:
 		return rpc.Refuse("the peers of ensemble %d are out of memory or disk space: raise --memory-limit, or add nodes and rebalance", ensemble)
+	case outcome == kv.Undecided:
+		return errors.New("a request across slots has marked one of its keys; if that lasts, see `tutti resolve`")
 	}
 	return fmt.Errorf("node %s is not serving it; `tutti status` says why", s.cfg.Self.Name)
 }

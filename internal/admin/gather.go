@@ -66,6 +66,8 @@ type report struct {
 	Leads     []lead
 	Unsettled []unsettled
 	Elections []election
+	// ClosedPrefixes is of the ensembles that it serves.
+	ClosedPrefixes closedPrefixes `json:",omitzero"`
 	// Ahead is core.Status.Ahead, with each record encoded.
 	Ahead [][]byte `json:",omitzero"`
 	// At is by the node's own clock, for working out rates.
@@ -116,6 +118,7 @@ func (s *Server) report() *report {
 		switch {
 		case p.Serving:
 			r.Leads = append(r.Leads, lead{p.ID, p.Leader.Number, p.View.Version, p.Keys, p.Bytes, p.Reads, p.Writes, p.Behind, p.Debts, status.Closed[p.ID]})
+			r.ClosedPrefixes.addEnsemble(p.Closed)
 		case !p.Proven || !p.Marked || len(p.WaitingFor) > 0:
 			r.Unsettled = append(r.Unsettled, unsettled{p.ID, !p.Proven, !p.Marked, p.WaitingFor, p.Resumes, p.Waited, p.ResumesIn})
 		}

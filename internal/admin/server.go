@@ -152,6 +152,7 @@ func (s *Server) Handler() http.Handler {
 	handle("POST "+dropCutPath, auth.Read, rpc.Within(s.cluster, rpc.Post(s.pins.drop)))
 	handle("POST "+guardPath, auth.Admin, rpc.Within(s.cluster, rpc.Post(s.guardPage)))
 	mux.Handle("POST "+importPath, s.require(auth.Admin, rpc.Within(s.cluster, rpc.Rationed(rpc.Post(s.importEntries)))))
+	mux.Handle("POST "+bulkPath, s.require(auth.Admin, rpc.Within(s.cluster, rpc.Rationed(rpc.Post(s.bulkStep)))))
 	handle("GET /{$}", auth.Read, console.Handler())
 	handle("GET /console/", auth.Read, console.Handler())
 	handle("GET "+overviewPath, auth.Read, s.asMember(http.HandlerFunc(s.overview)))

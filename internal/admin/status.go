@@ -64,6 +64,8 @@ type Status struct {
 	// Returned is left out unless a node that is recorded as lost is running.
 	Returned *Returned    `json:"returned,omitempty"`
 	Feeds    []FeedStatus `json:"feeds,omitempty"`
+	// ClosedPrefixes refuse clients until an import or a delete has finished. That leaves Available and Healthy alone.
+	ClosedPrefixes closedPrefixes `json:"closed_prefixes,omitempty"`
 	// Elections are the most recent, newest first.
 	Elections []Election `json:"elections"`
 	// Details has every ensemble, root first, if the request had the parameter "ensembles".
@@ -185,6 +187,7 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	}
 	for _, r := range reports {
 		a.index(r)
+		a.ClosedPrefixes.add(r.ClosedPrefixes...)
 	}
 	for _, n := range state.Nodes() {
 		a.addNode(n)

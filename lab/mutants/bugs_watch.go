@@ -11,7 +11,7 @@ var watchBugs = []mutant{
 	{"watch-snapshot-too-soon", "a snapshot that holds uncommitted writes passes for the committed state",
 		[]edit{{"protocol/ensemble", "l.feed.Admit(q, &p.Keys, l.expiry.horizon, p.Mark.Seq,", "l.feed.Admit(q, &p.Keys, l.expiry.horizon, l.committed,"}}},
 	{"watch-without-lease", "a leader without a lease starts a watch",
-		[]edit{{"protocol/ensemble", "if !p.serving(p.env.Clock()) {", "if p.lead == nil {"}}},
+		[]edit{{"protocol/ensemble", "if !p.serving(p.env.Clock()) ||", "if p.lead == nil ||"}}},
 	{"mark-without-lease", "a leader without a lease tells subscribers that they are up to date",
 		[]edit{{"protocol/ensemble", "if p.serving(now) && p.lead.feed == feed", "if p.lead != nil && p.lead.feed == feed"}}},
 	{"watch-outlives-leader", "subscribers are not told that their leader has stopped",

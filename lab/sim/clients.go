@@ -361,7 +361,7 @@ func (w *world) send(r *request, delay, timeout time.Duration) {
 
 var outcomeNames = [...]string{kv.Done: "done", kv.Moved: "moved", kv.Electing: "electing", kv.Overloaded: "overloaded",
 	kv.Late: "late", kv.NoQuorum: "no quorum", kv.Full: "full", kv.OverBudget: "over budget", kv.OverQuota: "over quota", kv.Undecided: "undecided", kv.TooLarge: "too large",
-	kv.Closed: "closed", kv.Renamed: "renamed", kv.Unknown: "unknown"}
+	kv.Closed: "closed", kv.PrefixClosed: "prefix closed", kv.Renamed: "renamed", kv.Unknown: "unknown"}
 
 // finish gives a client its answer, unless it has stopped waiting.
 func (w *world) finish(r *request, outcome kv.Outcome) {

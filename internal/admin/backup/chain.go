@@ -220,7 +220,7 @@ func openCut(ctx context.Context, dir string, files []cutFile) (*Backup, error) 
 		b.Files[ensemble].Ensemble = ensemble
 		visitLive(keys, func(e table.Entry) {
 			b.Files[ensemble].add(1, len(e.Key)+len(e.Value), e.Version)
-			b.noteCommit(e)
+			b.noteFate(ensemble, e)
 		})
 		return nil
 	}); err != nil {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"time"
 	"unicode/utf8"
@@ -38,8 +39,10 @@ type Line struct {
 
 	Amount   int64  `json:"amount,omitzero"`
 	Capacity *int64 `json:"capacity,omitzero"`
-	Guarded  bool   `json:"guarded,omitzero"`
-	Reserve  int    `json:"reserve,omitzero"`
+	// Used is the sum of the claims of a claim's pool, if that may be over its capacity.
+	Used    int64 `json:"used,omitzero"`
+	Guarded bool  `json:"guarded,omitzero"`
+	Reserve int   `json:"reserve,omitzero"`
 	// Left is the microseconds that a duration had to go, and Expires is a date in microseconds since 1970. Some dates have no form in RFC 3339.
 	Left    int64 `json:"left_us,omitzero"`
 	Expires int64 `json:"expires_us,omitzero"`
@@ -48,6 +51,9 @@ type Line struct {
 // Export writes the keys that have a prefix as JSON Lines, as a restore would make them, and returns how many there are. A pool comes
 // with all its claims, if it or any of those has the prefix. Saved replies are left out. Progress is as for Load.
 func (b *Backup) Export(ctx context.Context, w io.Writer, prefix string, progress func(left int)) (keys int, err error) {
+	if job := b.Unfinished.Find(func(j kv.Job) bool { return j.Overlaps(prefix) }); job != nil {
+		return 0, fmt.Errorf("the backup was taken during the %s of the prefix %q, so it has only some of those keys; use an earlier one or a later one", job.Name(), job.Prefix)
+	}
 	out := bufio.NewWriter(w) // It keeps the first error, for Flush.
 	lines := json.NewEncoder(out)
 	lines.SetEscapeHTML(false)
@@ -57,8 +63,8 @@ func (b *Backup) Export(ctx context.Context, w io.Writer, prefix string, progres
 	left := b.Total().Keys
 	for file := 0; file < len(b.Files) && err == nil; file++ {
 		var writing error
-		reading := b.visitPrefix(ctx, file, []byte(prefix), func(e table.Entry) {
-			keys, writing = keys+1, cmp.Or(writing, lines.Encode(lineOf(e)))
+		reading := b.visitPrefix(ctx, file, []byte(prefix), func(l Line) {
+			keys, writing = keys+1, cmp.Or(writing, lines.Encode(l))
 		})
 		left, err = left-b.Files[file].Keys, cmp.Or(reading, writing)
 		progress(left)
@@ -70,31 +76,54 @@ func (b *Backup) Export(ctx context.Context, w io.Writer, prefix string, progres
 }
 
 // visitPrefix reads a file a second time if it has pools to export. A pool and its claims share a slot, and so a file.
-func (b *Backup) visitPrefix(ctx context.Context, file int, prefix []byte, visit func(table.Entry)) error {
+func (b *Backup) visitPrefix(ctx context.Context, file int, prefix []byte, visit func(Line)) error {
 	each := func(do func(e table.Entry, pool []byte)) error {
 		return b.reread(ctx, file, func(e table.Entry) {
-			if e, restored := e.Settled(b.isCommitted); restored && e.Kind != table.Saved && !table.IsReserved(e.Key) && !isMadeByATake(e) {
+			if e, restored := e.Settled(b.isCommitted); restored && e.Kind != table.Saved && !table.IsReserved(e.Key) && !kv.IsMadeByATake(e) {
 				do(e, poolOf(e))
 			}
 		})
 	}
-	pools := map[string]bool{}
+	pools, wanted := map[string]family{}, false
 	err := each(func(e table.Entry, pool []byte) {
-		switch has := bytes.HasPrefix(e.Key, prefix); {
-		case pool != nil && (has || bytes.HasPrefix(pool, prefix)):
-			pools[string(pool)] = true
-		case has:
-			visit(e)
+		if has := bytes.HasPrefix(e.Key, prefix); pool != nil {
+			f := pools[string(pool)].with(e, has || bytes.HasPrefix(pool, prefix))
+			pools[string(pool)], wanted = f, wanted || f.wanted
+		} else if has {
+			visit(lineOf(e))
 		}
 	})
-	if err != nil || len(pools) == 0 {
+	if err != nil || !wanted {
 		return err
 	}
 	return each(func(e table.Entry, pool []byte) {
-		if pool != nil && pools[string(pool)] {
-			visit(e)
+		if f := pools[string(pool)]; pool != nil && f.wanted {
+			l := lineOf(e)
+			if !e.IsPool() && f.used > f.leastCapacity {
+				l.Used = f.used
+			}
+			visit(l)
 		}
 	})
+}
+
+// A family is a pool and its claims.
+type family struct {
+	known, wanted bool
+	// leastCapacity is among the pool's own and those at its takes. An import may have any of them when it meets a claim.
+	used, leastCapacity int64
+}
+
+func (f family) with(e table.Entry, wanted bool) family {
+	claim := table.ReadClaim(e)
+	capacity := claim.Capacity
+	if e.IsPool() {
+		capacity, _ = kv.CapacityOf(e)
+	}
+	if f.known {
+		capacity = min(capacity, f.leastCapacity)
+	}
+	return family{true, f.wanted || wanted, f.used + claim.Amount, capacity}
 }
 
 // poolOf returns a pool's own key or that of a claim's pool, and otherwise nil.
@@ -103,15 +132,6 @@ func poolOf(e table.Entry) []byte {
 		return e.Key
 	}
 	return table.ReadClaim(e).Pool
-}
-
-// isMadeByATake reports whether an entry is a pool that its claims will make again.
-func isMadeByATake(e table.Entry) bool {
-	if !e.IsPool() {
-		return false
-	}
-	_, lasting := kv.CapacityOf(e)
-	return !lasting
 }
 
 func lineOf(e table.Entry) (l Line) {

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/bulk"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -32,6 +34,8 @@ type Backup struct {
 	OneOfMany bool
 	// Skipped has the damaged files that the cut was put together without.
 	Skipped []string
+	// Unfinished has the imports and deletes that had changed only some of their keys, as a restore closes them again.
+	Unfinished kv.Closures
 	// reread visits the entries of one of the Files, and none that has changed since it was checked.
 	reread func(ctx context.Context, file int, visit func(table.Entry)) error
 	// committed has the parts of requests across slots that had taken effect, though their keys may still have been marked.
@@ -80,7 +84,7 @@ func openPlain(ctx context.Context, dir string, at time.Time) (*Backup, error) {
 			sums[i] = append(sums[i], sum)
 			return nil
 		}
-		group.Go(func() error { return scan(ctx, dir, f, note, b.noteCommit) })
+		group.Go(func() error { return scan(ctx, dir, f, note, func(e table.Entry) { b.noteFate(f.Ensemble, e) }) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
@@ -88,7 +92,15 @@ func openPlain(ctx context.Context, dir string, at time.Time) (*Backup, error) {
 	return b, nil
 }
 
-func (b *Backup) noteCommit(e table.Entry) {
+// noteFate takes in what an entry says of work that spans ensembles.
+func (b *Backup) noteFate(ensemble int, e table.Entry) {
+	if ensemble == bulk.Home && e.Form() == table.ClosuresForm {
+		for _, c := range kv.ReadClosures(e).List {
+			if c.Stage == kv.ChangingKeys {
+				b.Unfinished.List = append(b.Unfinished.List, kv.Closure{Job: c.Job, Stage: c.Stage})
+			}
+		}
+	}
 	for _, part := range participant.CommittedParts(e) {
 		b.committed.Store(string(part.Name()), nil)
 	}
@@ -165,6 +177,10 @@ func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progres
 		} else if pending >= pendingBytes {
 			sendAll()
 		}
+	}
+	for ensemble := 0; ensemble < ensembles && len(b.Unfinished.List) > 0; ensemble++ {
+		batches[ensemble] = b.Unfinished.Entry(1).Append(nil)
+		pending += len(batches[ensemble])
 	}
 	for i := range b.Files {
 		if err := b.reread(ctx, i, add); err != nil {

@@ -3,40 +3,24 @@ package operate
 import (
 	"context"
 	"fmt"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
 )
-
-// guardsAtOnce is how many ensembles are worked on side by side. Each has one small write under way, so a sale hardly notices.
-const guardsAtOnce = 8
 
 // Guard guards every key that has a prefix, and is there throughout.
 func (o Operator) Guard(ctx context.Context, prefix string) error {
-	cluster, err := o.Client.Transfer(ctx)
+	w, err := o.newWalk(ctx)
 	if err != nil {
 		return err
 	}
-	var mu sync.Mutex
-	bar, left, guarded := newBar(o, "ensembles", cluster.Ensembles), cluster.Ensembles, 0
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(guardsAtOnce)
-	for ensemble := range cluster.Ensembles {
-		group.Go(func() error {
-			n, err := cluster.Guard(ctx, ensemble, []byte(prefix))
-			mu.Lock()
-			defer mu.Unlock()
-			if guarded += n; err == nil {
-				left--
-				bar.show(left)
-			}
-			return err
-		})
+	var guarded atomic.Int64
+	err = w.Each("guarded", func(ensemble int) error {
+		n, err := w.cluster.Guard(ctx, ensemble, []byte(prefix))
+		guarded.Add(int64(n))
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("stopped after guarding %s, and the same command does the rest: %w", count(int(guarded.Load()), "key"), err)
 	}
-	err = group.Wait()
-	if bar.end(); err != nil {
-		return fmt.Errorf("stopped after guarding %s, and the same command does the rest: %w", count(guarded, "key"), err)
-	}
-	o.say("Guarded %s. Every key that starts with %q is now guarded.", count(guarded, "more key"), prefix)
+	o.say("Guarded %s. Every key that starts with %q is now guarded.", count(int(guarded.Load()), "more key"), prefix)
 	return nil
 }

@@ -83,6 +83,8 @@ type bar struct {
 	unit         string
 	live, open   bool
 	total, tenth int
+	// quietUntil is when it may first show anything.
+	quietUntil time.Time
 }
 
 // newBar takes the total as far as it is known. It grows if more is ever left.
@@ -91,9 +93,12 @@ func newBar(o Operator, unit string, total int) *bar {
 	return &bar{o: o, unit: unit, total: total, live: ok && term.IsTerminal(int(f.Fd()))}
 }
 
+// quietAtFirst is for one of several bars, of which most may be over at once.
+func (b *bar) quietAtFirst() { b.quietUntil = time.Now().Add(250 * time.Millisecond) }
+
 func (b *bar) show(left int) {
 	const width = 30
-	if b.total = max(b.total, left); b.total == 0 {
+	if b.total = max(b.total, left); b.total == 0 || time.Now().Before(b.quietUntil) {
 		return
 	}
 	done := b.total - left

@@ -107,6 +107,9 @@ func describeBackup(o Operator, b *backup.Backup, at time.Time) {
 		o.say("That is the last cut at or before %s, and %v earlier.", backup.Stamp(at), at.Sub(b.Started).Truncate(time.Millisecond))
 	}
 	warnOfClosedSlots(o, b.Manifest)
+	for _, c := range b.Unfinished.List {
+		o.say("Warning: the %s of the prefix %q had not finished. A restore leaves that prefix closed until it has.", c.Name(), c.Prefix)
+	}
 }
 
 // commandToResume names the cut, since "10 minutes ago" and the latest cut both move on.

@@ -50,6 +50,7 @@ func (o Operator) Status(ctx context.Context, options StatusOptions) error {
 		return cmp.Or(out.Encode(status), err)
 	default:
 		o.printSummary(status)
+		o.printClosedPrefixes(status)
 		o.printFeeds(status.Feeds)
 		o.printNodes(status, options.Details)
 		o.printEnsembles(status)
@@ -109,6 +110,9 @@ func (o Operator) printSummary(s *admin.Status) {
 		verdict = "serving, but NOT HEALTHY"
 	} else if !s.Healthy {
 		verdict = "serving, but not yet healthy"
+	}
+	if len(s.ClosedPrefixes) > 0 {
+		verdict += ", with a prefix CLOSED to clients"
 	}
 	up, idle := 0, 0
 	for _, n := range s.Nodes {

@@ -24,7 +24,9 @@ type leadership struct {
 	// end never falls, so only a change of view can make it wrong.
 	leasedUntil mono.Time
 	unversioned
-	marks  *markedKeys
+	marks *markedKeys
+	// closed is always kv.ClosedIn of the peer's keys.
+	closed *kv.Closures
 	expiry expiring
 
 	undo undo
@@ -150,6 +152,7 @@ func newLeadership(p *Peer, c *campaign) *leadership {
 	l.handover = handover{lead: l}
 	l.tickets = kv.Tickets{Bytes: &p.env.Budgets.tickets, Last: uint64(p.env.Boot), Tell: l.noteLock}
 	l.expiry, l.marks = newExpiring(l), inheritMarks(l)
+	l.closed = kv.ClosedIn(&p.Keys)
 	if p.env.Health.Aside && p.desperate(p.env) {
 		// All the others have just failed, so a handover would only begin the outage again.
 		l.keepUntil = p.env.Now.Add(p.env.lastResort())

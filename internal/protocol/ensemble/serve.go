@@ -138,7 +138,7 @@ func (l *leadership) basis(at Instant) kv.Basis {
 	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Uncommitted: &l.undo, Deletes: &l.expiry.deletes, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
 		Committed: l.committed, Next: p.Mark.Seq + 1, Now: p.times(at), Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon,
 		Generation: p.View.Generation, Led: led, Queue: l.marks.queueOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize,
-		Standstill: &l.expiry.standstill, Tickets: &l.tickets, Cramped: p.env.AnyFull.Load(), Audience: l.audience(), LastLoss: p.env.LastLoss.Load()}
+		Standstill: &l.expiry.standstill, Tickets: &l.tickets, Cramped: p.env.AnyFull.Load(), Audience: l.audience(), LastLoss: p.env.LastLoss.Load(), Closed: l.closed}
 }
 
 // start runs or refuses a request, or reports that it must stay parked.
@@ -170,6 +170,11 @@ func (q *queue) start(w waiter) bool {
 	tx.Pass.Cramped = limits.isCramped()
 	w.Op.Run(tx)
 	tx.Hints = nil
+	if job := tx.ClosedBy(); job != nil {
+		w.Reason = job.Refusal()
+		q.finish(w, kv.PrefixClosed, 0)
+		return true
+	}
 	if l.marksBlock(&w, tx) {
 		return l.marks.hold(w, tx)
 	}
@@ -198,6 +203,9 @@ func (q *queue) start(w waiter) bool {
 		env.tracing, changes = w.Trace != nil, l.marks.withLeftovers(tx)
 		table.TakeHashes(changes, w.Hints)
 		l.write(changes, w.deadline())
+		if tx.SetsClosures() {
+			l.noteClosures()
+		}
 		if l.marks != nil || tx.MadeRecords() && p.Keys.Records().Marked > 0 {
 			l.noteMarks(changes)
 		}

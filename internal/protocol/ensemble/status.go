@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -22,6 +23,8 @@ type Status struct {
 	// Reads and Writes count what it has done as leader since the node started.
 	Reads, Writes uint64
 
+	// Closed is nil unless it leads, and a prefix is closed.
+	Closed *kv.Closures
 	// Behind lists, at a leader, the members that are not proven and in step.
 	Behind quorum.List
 	// Debts has the other members that have yet to acknowledge a committed write. Under load there nearly always
@@ -62,7 +65,7 @@ func (p *Peer) Status() Status {
 		Seq: p.Mark.Seq, Keys: p.Keys.ClientKeys(), Bytes: p.Keys.Bytes(), Reads: p.reads, Writes: p.writes}
 	switch l := p.lead; {
 	case l != nil:
-		s.Leader, s.Leading = l.epoch, l.established
+		s.Leader, s.Leading, s.Closed = l.epoch, l.established, l.closed
 		for _, f := range l.followers {
 			// A follower may be a moment behind the quorum, but not for so long that it is asked again.
 			overdue := f.asked > 0 && f.acked.seq < l.committed

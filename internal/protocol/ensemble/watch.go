@@ -15,7 +15,7 @@ const passingAdvanceGap = 50 * time.Millisecond
 // Watch starts a query or refuses it, and returns by when Tick must be called. It takes a lease, so
 // that the state at which a query starts is no older than any that its client has seen.
 func (p *Peer) Watch(q *watch.Query) mono.Time {
-	if !p.serving(p.env.Clock()) {
+	if !p.serving(p.env.Clock()) || p.lead.closed.Find(q.Reaches) != nil {
 		q.Refuse()
 		return mono.Never
 	}
@@ -33,6 +33,14 @@ func (p *Peer) Watch(q *watch.Query) mono.Time {
 	}
 	l.admitQuery(p.env.Instant, q)
 	return p.nextWatchedSweep()
+}
+
+// noteClosures follows a write of them. A subscriber of a closed prefix keeps what it had, and gets a snapshot once that is open.
+func (l *leadership) noteClosures() {
+	l.closed = kv.ClosedIn(&l.peer.Keys)
+	if l.feed.Wanted() && l.closed.Find(l.feed.Reaches) != nil {
+		l.closeFeed()
+	}
 }
 
 // audience returns nil if nobody watches.
@@ -54,7 +62,7 @@ func (l *leadership) noteLock(key string, news kv.LockNews) {
 // Join starts a query if the ensemble is served and watched already, and reports whether it did. That
 // changes nothing beyond this peer, so it may be called as Read may. The same rule for times holds.
 func (p *Peer) Join(at Instant, q *watch.Query) bool {
-	joins := p.serving(at.Now) && (q.IsWait() && p.lead.feed.Wanted() || p.lead.feed.FollowsParts())
+	joins := p.serving(at.Now) && (q.IsWait() && p.lead.feed.Wanted() || p.lead.feed.FollowsParts()) && p.lead.closed.Find(q.Reaches) == nil
 	if joins {
 		p.lead.admitQuery(at, q)
 	}

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
@@ -99,6 +100,7 @@ func (d *draftFetch) Run(tx *Txn) {
 	if tx.blocked {
 		d.block(nil, 0) // The key is due, but may not end yet.
 	}
+	d.closedBy = cmp.Or(d.closedBy, tx.closedBy)
 	d.sawLater = d.sawLater || (*Draft)(d).changedSinceStart(&tx.basis, wanted.Key)
 	d.led, tx.errand = true, peeks
 }
@@ -127,6 +129,10 @@ func (d *Draft) Size() (keys, bytes int) {
 // ApplyTo makes the draft's reads and changes those of tx, and reports whether the draft still holds.
 // If not, tx is left as it was begun.
 func (d *Draft) ApplyTo(tx *Txn) bool {
+	if d.closedBy != nil {
+		tx.closedBy = d.closedBy
+		return true
+	}
 	if d.lendClocks(tx); !d.holdsIn(tx) {
 		tx.Begin(tx.basis)
 		tx.errand, tx.needs = runsAgain, d.needs // Otherwise the next draft would be blocked too.

@@ -5,7 +5,7 @@ import (
 )
 
 // Raw is a transaction's view of the entries as they are stored. It passes by the checks that keep commands from
-// damaging marks, pools and saved replies, so it is only for package marks.
+// damaging marks, pools and saved replies, so it is not for commands.
 type Raw struct{ *Txn }
 
 // Basis returns what the transaction was begun with.

@@ -45,6 +45,8 @@ const (
 	TooLarge
 	// Closed means that an operator has yet to open the ensemble, after a restore or a loss of its data.
 	Closed
+	// PrefixClosed means that an import or a delete has some of its keys, which Request.Reason names.
+	PrefixClosed
 	// Renamed means that the ensemble's data has been given up since the client's name was the cluster's.
 	Renamed
 	// Unknown means that the write started but did not commit in time. It has either
@@ -73,7 +75,7 @@ type Request struct {
 	More bool
 	// Trace, unless nil, is filled in before Finish if Op writes.
 	Trace *Trace
-	// Reason is filled in before Finish if the outcome is OverQuota.
+	// Reason is filled in before Finish if the outcome is OverQuota or PrefixClosed.
 	Reason string
 	// Prefetch, unless nil, starts loading what Finish will use. It also lets a commit be told a little
 	// later, under no lock, and so perhaps after the outcomes of later requests.

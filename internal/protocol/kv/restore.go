@@ -7,6 +7,9 @@ import (
 // Restore writes a Settled entry, unless its key is present. The ensemble must have been founded since the backup.
 // A pool's sums are made afresh from its claims, which may come before it or after.
 func (tx *Txn) Restore(e table.Entry) {
+	if (Raw{tx}).PassClosures(); e.Form() == table.ClosuresForm {
+		Raw{tx}.SetClosures(ReadClosures(e))
+	}
 	if _, shown := e.Shown(); !shown || e.IsMark() || table.IsReserved(e.Key) {
 		return
 	}
@@ -36,4 +39,13 @@ func CapacityOf(e table.Entry) (capacity int64, lasting bool) {
 	var p pool
 	p.readSums(e)
 	return p.capacity, p.lasting
+}
+
+// IsMadeByATake reports whether an entry is a pool that is not lasting. Its claims say all about it.
+func IsMadeByATake(e table.Entry) bool {
+	if !e.IsPool() {
+		return false
+	}
+	_, lasting := CapacityOf(e)
+	return !lasting
 }

@@ -11,6 +11,8 @@ type Names struct {
 	*Txn
 	// Wanted, unless nil, is false for keys that the caller will leave out. It is asked under a lock, but only of few.
 	Wanted func(key []byte) bool
+	// Reaches, unless nil, is false for a job none of whose keys the caller wants. Any other job has the scan refused.
+	Reaches func(Job) bool
 }
 
 // Scan is Names.Scan for a caller that wants every key.
@@ -24,6 +26,7 @@ func (tx *Txn) Scan(cursor, limit int, visit func(table.Entry)) (next, left int)
 func (ns Names) Scan(cursor, limit int, visit func(table.Entry)) (next, left int) {
 	tx := ns.Txn
 	tx.depends, left = tx.basis.Next-1, limit
+	tx.closedBy = tx.basis.Closed.Find(func(j Job) bool { return ns.Reaches == nil || ns.Reaches(j) })
 	next = tx.basis.Keys.Scan(cursor, limit, func(e table.Entry) {
 		left--
 		inDoubt := tx.mayComeOrGo(&e)

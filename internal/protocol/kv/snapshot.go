@@ -19,7 +19,7 @@ func (tx *Txn) Freeze() Basis {
 	if b.Queue.waitsForMarks(tx) {
 		tx.errand = peeks // A run on the copy would be blocked, so the request is not done.
 	}
-	return Basis{Keys: keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now, Horizon: horizon, CommittedHorizon: horizon, Tickets: b.Tickets.frozen()}
+	return Basis{Keys: keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now, Horizon: horizon, CommittedHorizon: horizon, Tickets: b.Tickets.frozen(), Closed: b.Closed}
 }
 
 // readEverything makes the result wait for every write so far, and returns the horizon that goes

@@ -146,6 +146,9 @@ func (tx *ticketing) Decides() bool { return tx.act == spendsOnCommit || tx.act 
 
 // meetsLock blocks the transaction if a key is locked, by a ticket that it does not drop.
 func (tx *Txn) meetsLock(key []byte) bool {
+	if tx.basis.Closed != nil {
+		tx.meetsClosure(key)
+	}
 	ts, seen := tx.basis.Tickets, tx.basis.Next-1
 	if len(tx.basis.Replaced) > 0 {
 		seen = tx.basis.Committed

@@ -52,6 +52,8 @@ type Basis struct {
 	Tickets *Tickets
 	// Audience is nil unless somebody watches a prefix.
 	Audience Audience
+	// Closed is nil unless a prefix is closed to clients.
+	Closed *Closures
 }
 
 // Uncommitted is a leader's writes that are not committed yet.
@@ -128,6 +130,9 @@ type findings struct {
 	leftover []byte
 	// applied is for Raw.Applied.
 	applied [][]byte
+	// These are for ClosedBy and SetsClosures.
+	closedBy     *Job
+	setsClosures bool
 	// draft is nil unless this is the Txn of a Draft.
 	draft *Draft
 	queuing
@@ -350,7 +355,9 @@ func (tx *Txn) Depends() table.Seq { return tx.depends }
 func (tx *Txn) Advances() bool { return tx.advances }
 
 // Valid reports whether the run had everything that it asked for.
-func (tx *Txn) Valid() bool { return !tx.blocked && (!tx.needsWall || tx.basis.Now.Wall != 0) }
+func (tx *Txn) Valid() bool {
+	return !tx.blocked && tx.closedBy == nil && (!tx.needsWall || tx.basis.Now.Wall != 0)
+}
 
 // ReadsEverything reports whether the run has looked at all the keys. It has then taken marked ones as they were.
 func (tx *Txn) ReadsEverything() bool { return tx.readsEverything }

@@ -5,6 +5,9 @@ import "strings"
 // These begin the errors that are a request's own answer, and that a program may want to tell apart.
 const Guarded, Cancelled, Lost = "GUARDED", "CANCELLED", "LOST"
 
+// PrefixClosed begins a node's refusal of a key that an import or a delete has.
+const PrefixClosed = "PREFIXCLOSED"
+
 // ErrorLine returns the error for a reason that a transaction has given, which may begin with one of those words.
 func ErrorLine(reason string) string {
 	if word, _, hasText := strings.Cut(reason, " "); hasText && (word == Guarded || word == Cancelled || word == Lost) {

@@ -39,6 +39,8 @@ const (
 	// FeedForm is what an ensemble has recorded for feeds, and GroupForm how far their readers have got.
 	FeedForm
 	GroupForm
+	// ClosuresForm lists the prefixes that are closed to clients.
+	ClosuresForm
 )
 
 func (k Kind) formOf(value []byte) Form {

@@ -7,6 +7,10 @@ func (s Snapshot) Portable(e Entry) (_ Entry, live bool) {
 	switch {
 	case e.Form() == CommitForm:
 		return e, true
+	case e.Form() == ClosuresForm:
+		r := e.Fields()
+		r.Uint()
+		return e, r.More() // A number is all that it has unless a prefix is closed.
 	case e.IsMark():
 		m := ReadMark(e)
 		if !m.IsWritten() {

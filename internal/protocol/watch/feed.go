@@ -107,6 +107,21 @@ func (f *Feed) Watches(key []byte) (watched bool) {
 	return watched
 }
 
+// Reaches is true if any subscriber follows some of a job's keys, and may be otherwise too.
+func (f *Feed) Reaches(job kv.Job) bool {
+	if f.starting.Load() > 0 {
+		return true
+	}
+	f.topicsMu.Lock()
+	defer f.topicsMu.Unlock()
+	for prefix := range f.topics {
+		if job.Overlaps(prefix) {
+			return true
+		}
+	}
+	return false
+}
+
 // HearsOfEnd reports whether anybody is to be told when an entry's timer runs out.
 func (f *Feed) HearsOfEnd(e table.Entry) bool {
 	if pool := table.ReadClaim(e).Pool; pool != nil && f.Watches(pool) || f.Watches(e.Key) {

@@ -100,6 +100,9 @@ type Query struct {
 	answered bool
 }
 
+// Reaches reports whether q would show any of a job's keys. A wait shows none.
+func (q *Query) Reaches(job kv.Job) bool { return !q.IsWait() && job.Overlaps(q.prefix) }
+
 // queryID is the client's number for a wait, or the ensemble of a watch.
 type queryID struct {
 	wait   bool

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"time"
 
@@ -50,13 +51,16 @@ func (r *reader) readNow(at int, read func(*kv.Txn)) *wire.Error {
 // submitNow is readNow without the trial. What it runs may write, if that is safe to repeat.
 func (r *reader) submitNow(at int, read func(*kv.Txn)) *wire.Error {
 	op, backend, finished := &survey{read: read}, r.server.Backend, make(signal, 1)
-	backend.Submit([]*kv.Request{{Op: op, Slot: at, Pass: r.tx.Pass, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
+	request := &kv.Request{Op: op, Slot: at, Pass: r.tx.Pass, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
 		op.outcome = outcome
 		op.leader = leader
 		finished.send()
-	}}})
+	}}
+	backend.Submit([]*kv.Request{request})
 	<-finished
 	switch op.outcome {
+	case kv.PrefixClosed:
+		return &wire.Error{Code: wire.PrefixClosed, Text: request.Reason}
 	case kv.Moved:
 		return r.server.redirect(backend.Meta(), at, op.leader)
 	case kv.Unknown:
@@ -131,6 +135,8 @@ func (o scanOptions) price() time.Duration { return priceOfArgs(o.count) }
 func (o scanOptions) names(tx *kv.Txn, c *conn) kv.Names {
 	return kv.Names{Txn: tx, Wanted: func(key []byte) bool {
 		return !o.none && bytes.HasPrefix(key, o.literal) && c.identity.prefixes.Cover(key)
+	}, Reaches: func(job kv.Job) bool {
+		return job.Overlaps(string(o.literal)) && (len(c.identity.prefixes) == 0 || slices.ContainsFunc(c.identity.prefixes, job.Overlaps))
 	}}
 }
 

@@ -117,6 +117,8 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 		kind, err = Other, s.conn.server.redirect(s.conn.server.Backend.Meta(), s.Slot, s.leader)
 	case kv.OverQuota:
 		kind, err = Other, &wire.Error{Code: wire.OutOfMemory, Text: s.Reason}
+	case kv.PrefixClosed:
+		kind, err = Other, &wire.Error{Code: wire.PrefixClosed, Text: s.Reason}
 	case kv.Unknown:
 		kind, err = Write, failures[s.outcome]
 	default:

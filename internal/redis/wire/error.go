@@ -35,6 +35,8 @@ const (
 	NoWatch
 	// NotGateway is a node's answer to a Redis client.
 	NotGateway
+	// PrefixClosed refuses a key that an import or a delete has.
+	PrefixClosed
 	// Guarded, Cancelled and Lost are answers, which a request may have saved. No library acts on them, so scripts may use the words.
 	// Lost says that this copy of a request did nothing, and that nobody can tell what an earlier one did.
 	Guarded
@@ -48,7 +50,7 @@ const (
 
 var codeNames = [Codes]string{
 	"ERR", "MOVED", "TRYAGAIN", "CLUSTERDOWN", "OOM", "CROSSSLOT", "NOAUTH", "NOPERM",
-	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG", "NOSCRIPT", "NOWATCH", "NOTGATEWAY",
+	"WRONGPASS", "NOPROTO", "EXECABORT", "TIMEOUT", "GOODBYE", "TOOBIG", "NOSCRIPT", "NOWATCH", "NOTGATEWAY", mux.PrefixClosed,
 	mux.Guarded, mux.Cancelled, mux.Lost, "CUSTOM",
 }
 

@@ -23,7 +23,7 @@ var verdicts = map[string]Verdict{
 
 	OutOfMemory.String(): Barred, CrossSlot.String(): Barred, NoAuth.String(): Barred, NoPerm.String(): Barred, WrongPass.String(): Barred,
 	NoProto.String(): Barred, ExecAbort.String(): Barred, Goodbye.String(): Barred, NoScript.String(): Barred, NoWatch.String(): Barred,
-	NotGateway.String(): Barred,
+	NotGateway.String(): Barred, PrefixClosed.String(): Barred,
 
 	TooBig.String():  Cramped,
 	Timeout.String(): Unknown,

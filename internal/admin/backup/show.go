@@ -1,0 +1,233 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/bulk"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// A batch of an import ends at so many items or bytes. Other requests wait for the ensemble while it is written.
+const itemsPerBatch, bytesPerBatch = 128, 64 << 10
+
+// A Show is a file to import that has been read in full and found whole. It implements bulk.File. Its items lie in a temporary
+// file, by ensemble, so nothing is sent but what was checked.
+type Show struct {
+	kv.Job
+	// Keys counts its items, and Outside those that lack the prefix.
+	Keys, Outside int
+
+	spool *os.File
+	out   *bufio.Writer
+	size  int64
+	// piles has two for each ensemble, of which the second is for durations. Pending is the bytes that they have not spooled yet.
+	piles   [][2]pile
+	pending int
+}
+
+type pile struct {
+	spooled []extent
+	open    bulk.Batch
+	items   int
+}
+
+// An extent is a batch in the spool.
+type extent struct {
+	at           int64
+	bytes, count int32
+	strays       bool
+}
+
+// ReadShow reads an export or a CSV file. The prefix, unless it is nil, is the one that the operator expects.
+// It calls progress with the number of bytes that it has read.
+func ReadShow(ctx context.Context, file io.Reader, prefix *string, ensembles int, progress func(read int64)) (*Show, error) {
+	spool, err := os.CreateTemp("", "tutti-import-")
+	if err != nil {
+		return nil, spoolError(err)
+	}
+	_ = os.Remove(spool.Name()) // Where an open file cannot be removed, Close does it.
+	s := &Show{spool: spool, out: bufio.NewWriterSize(spool, blockBytes), piles: make([][2]pile, ensembles)}
+	text := transform.NewReader(&meteredReader{Reader: file, ctx: ctx, progress: progress}, unicode.BOMOverride(transform.Nop))
+	if err := s.fill(bufio.NewReaderSize(text, blockBytes), prefix); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Close lets go of the temporary file.
+func (s *Show) Close() {
+	s.spool.Close()
+	_ = os.Remove(s.spool.Name())
+}
+
+func spoolError(err error) error {
+	return fmt.Errorf("the import needs a temporary file of about the size of yours; set TMPDIR to a directory with room: %w", err)
+}
+
+type meteredReader struct {
+	io.Reader
+	ctx      context.Context
+	progress func(int64)
+	read     int64
+}
+
+func (r *meteredReader) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	if r.read += int64(n); r.read>>20 != (r.read-int64(n))>>20 {
+		r.progress(r.read)
+	}
+	return n, cmp.Or(r.ctx.Err(), err)
+}
+
+func (s *Show) fill(in *bufio.Reader, prefix *string) error {
+	read := s.readCSV
+	if isExport(in) {
+		read = s.readExport
+	}
+	if err := read(in, prefix); err != nil {
+		return err
+	}
+	s.spoolAll()
+	if err := s.out.Flush(); err != nil {
+		return spoolError(err)
+	}
+	return s.finish()
+}
+
+// add takes a checked item, and whether it or its pool lacks the prefix.
+func (s *Show) add(item *bulk.Item, strays bool) {
+	piles := &s.piles[slot.Ensemble(slot.Of(item.Key), len(s.piles))]
+	p := &piles[0]
+	if item.Timer.IsDuration() {
+		p = &piles[1]
+	}
+	s.pending -= len(p.open.Items)
+	p.open = bulk.Batch{Items: item.Append(p.open.Items), Count: p.open.Count + 1, Strays: p.open.Strays || strays}
+	s.Keys, s.pending = s.Keys+1, s.pending+len(p.open.Items)
+	if p.open.Count == itemsPerBatch || len(p.open.Items) >= bytesPerBatch {
+		s.spoolBatch(p)
+	} else if s.pending >= 4*pendingBytes {
+		s.spoolAll()
+	}
+}
+
+func (s *Show) spoolBatch(p *pile) {
+	if b := p.open; b.Count > 0 {
+		_, _ = s.out.Write(b.Items) // Flush returns the first error.
+		p.spooled = append(p.spooled, extent{s.size, int32(len(b.Items)), int32(b.Count), b.Strays})
+		s.size, s.pending, p.items, p.open = s.size+int64(len(b.Items)), s.pending-len(b.Items), p.items+b.Count, bulk.Batch{}
+	}
+}
+
+func (s *Show) spoolAll() {
+	for i := range s.piles {
+		s.spoolBatch(&s.piles[i][0])
+		s.spoolBatch(&s.piles[i][1])
+	}
+}
+
+// Batches implements bulk.File.
+func (s *Show) Batches(ensemble int, durations bool) iter.Seq2[bulk.Batch, error] {
+	p, from := &s.piles[ensemble][0], 0
+	if durations {
+		p, from = &s.piles[ensemble][1], p.items
+	}
+	return func(yield func(bulk.Batch, error) bool) {
+		for _, e := range p.spooled {
+			b := bulk.Batch{From: from, Count: int(e.count), Items: make([]byte, e.bytes), Strays: e.strays}
+			_, err := s.spool.ReadAt(b.Items, e.at)
+			if from += b.Count; !yield(b, err) {
+				return
+			}
+		}
+	}
+}
+
+// finish looks for lines that contradict each other, one ensemble at a time, and works out the file's digest. That covers the
+// items and their order, but not how the file spells them, or how many ensembles there are.
+func (s *Show) finish() error {
+	var first *lineError
+	var digest uint64
+	for ensemble := range s.piles {
+		seen := sightings{}
+		for _, durations := range []bool{false, true} {
+			for batch, err := range s.Batches(ensemble, durations) {
+				if err != nil {
+					return spoolError(err)
+				}
+				for r := codec.NewReader(batch.Items); r.More(); {
+					start := len(batch.Items) - r.Len()
+					item := bulk.ReadItem(&r)
+					digest += xxh3.Hash(batch.Items[start : len(batch.Items)-r.Len()])
+					if bad := seen.note(&item); bad != nil && (first == nil || bad.line < first.line) {
+						first = bad
+					}
+				}
+			}
+		}
+	}
+	if s.File = max(digest, 1); first != nil {
+		return first
+	}
+	return nil
+}
+
+// sightings has, by the hash of each key, a line that gives it or names it as a pool.
+type sightings map[xxh3.Uint128]sighting
+
+type sighting struct {
+	line          int
+	given, isPool bool
+}
+
+func (seen sightings) note(item *bulk.Item) *lineError {
+	see := func(key []byte, now sighting) *lineError {
+		hash := xxh3.Hash128(key)
+		switch before, known := seen[hash]; {
+		case known && before.given && now.given:
+			return &lineError{max(before.line, now.line), fmt.Errorf("the key %q is on line %d too", key, min(before.line, now.line))}
+		case known && before.isPool != now.isPool:
+			return &lineError{max(before.line, now.line), fmt.Errorf("this and line %d disagree on whether %q is a pool", min(before.line, now.line), key)}
+		case !before.given:
+			seen[hash] = now
+		}
+		return nil
+	}
+	bad := see(item.Key, sighting{item.Line, true, item.Form == table.PoolForm})
+	if bad == nil && item.Form == table.ClaimForm {
+		bad = see(item.Pool, sighting{item.Line, false, true})
+	}
+	return bad
+}
+
+type lineError struct {
+	line  int
+	cause error
+}
+
+func (e *lineError) Error() string { return fmt.Sprintf("line %d: %v", e.line, e.cause) }
+
+var errNoKeys = errors.New("the file has no keys")
+
+// isExport looks at how a file begins. A CSV file may begin with a hash tag, but not with a brace and a quote.
+func isExport(in *bufio.Reader) bool {
+	start, _ := in.Peek(blockBytes)
+	rest, isObject := bytes.CutPrefix(bytes.TrimSpace(start), []byte("{"))
+	return isObject && bytes.HasPrefix(bytes.TrimSpace(rest), []byte(`"`))
+}

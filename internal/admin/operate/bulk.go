@@ -1,0 +1,199 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/protocol/bulk"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// ensemblesAtOnce is how many are worked on side by side. Each has one small write under way, so a sale hardly notices.
+const ensemblesAtOnce = 8
+
+// walk implements bulk.Cluster, with a bar for each task.
+type walk struct {
+	Operator
+	ctx     context.Context
+	cluster *admin.Transfer
+}
+
+func (o Operator) newWalk(ctx context.Context) (*walk, error) {
+	cluster, err := o.Client.Transfer(ctx)
+	if err == nil && cluster.Restoring != 0 {
+		err = errors.New("the cluster is being restored from a backup; `tutti restore` must finish first")
+	}
+	return &walk{o, ctx, cluster}, err
+}
+
+func (w *walk) Ensembles() int { return w.cluster.Ensembles }
+
+func (w *walk) Do(order bulk.Order) (bulk.Answer, error) { return w.cluster.Order(w.ctx, order) }
+
+// Each starts no more ensembles after an error.
+func (w *walk) Each(task bulk.Task, do func(ensemble int) error) error {
+	var mu sync.Mutex
+	bar, left := newBar(w.Operator, "ensembles "+string(task), w.Ensembles()), w.Ensembles()
+	bar.quietAtFirst()
+	defer bar.end()
+	group, ctx := errgroup.WithContext(w.ctx)
+	group.SetLimit(ensemblesAtOnce)
+	for ensemble := range w.Ensembles() {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			} else if err := do(ensemble); err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			left--
+			bar.show(left)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// ImportOptions are the flags of tutti import.
+type ImportOptions struct {
+	// Prefix is nil unless it was given.
+	Prefix *string
+	Merge  bool
+}
+
+// Import writes the keys of a file, whose size is zero if that is not known. Run again, it finishes an import that was interrupted.
+func (o Operator) Import(ctx context.Context, file io.Reader, size int64, options ImportOptions) error {
+	w, err := o.newWalk(ctx)
+	if err != nil {
+		return err
+	}
+	bar := newBar(o, "kB of the file checked", int(size/1000))
+	bar.quietAtFirst()
+	show, err := backup.ReadShow(ctx, file, options.Prefix, w.Ensembles(), func(read int64) { bar.show(int(max(size-read, 0) / 1000)) })
+	if bar.end(); err != nil {
+		return fmt.Errorf("nothing was written: %w", err)
+	}
+	defer show.Close()
+	o.say("The file is whole: %s, for the prefix %q.", keys(show.Keys), show.Prefix)
+	if show.Outside > 0 {
+		o.say("That includes %s outside the prefix, since a pool comes with all its claims.", keys(show.Outside))
+	}
+	same, err := (&bulk.Command{Cluster: w, Job: show.Job, Items: show, Merge: options.Merge}).Import()
+	if err != nil {
+		return explainStop(ctx, show.Job, err)
+	}
+	if same > 0 {
+		o.say("Found %s there already, and left those as they were.", keys(same))
+	}
+	o.say("Imported %s. The prefix %q is open to clients.", keys(show.Keys), show.Prefix)
+	return nil
+}
+
+// Delete says what it would delete, and does so if that is confirmed.
+func (o Operator) Delete(ctx context.Context, prefix string, confirmed bool) error {
+	w, err := o.newWalk(ctx)
+	if err != nil {
+		return err
+	}
+	command := &bulk.Command{Cluster: w, Job: kv.Job{Prefix: []byte(prefix)}}
+	found, closed, err := command.Survey()
+	if err != nil {
+		return fmt.Errorf("nothing was deleted: %w", err)
+	} else if prefix == "" && !closed {
+		return errors.New("the prefix is empty, which would delete every key; give the one with which a show's keys start, such as 'seat:e01:'")
+	}
+	o.describe(prefix, found)
+	switch {
+	case found.Keys() == 0 && !closed:
+		return nil
+	case !confirmed && closed:
+		o.say("The prefix is closed to clients, since an import or a delete has not finished. To delete its keys and open it, run this again with --yes.")
+		return nil
+	case !confirmed:
+		o.say("Nothing has been deleted. To delete them, run this again with --yes.")
+		return nil
+	}
+	deleted, err := command.Delete()
+	switch {
+	case err != nil:
+		return explainStop(ctx, command.Job, err)
+	case deleted < 0:
+		o.say("An earlier run had finished deleting, so keys that clients have made since then stay. The prefix %q is open to clients.", prefix)
+	default:
+		o.say("Deleted %s. The prefix %q is open to clients.", keys(deleted), prefix)
+	}
+	return nil
+}
+
+func keys(n int) string {
+	if n == 1 {
+		return "1 key"
+	}
+	return humanize.Comma(int64(n)) + " keys"
+}
+
+func (o Operator) describe(prefix string, t bulk.Tally) {
+	if t.Keys() == 0 {
+		o.say("The prefix %q has no keys to delete.", prefix)
+	} else {
+		o.say("The prefix %q has %s, such as %q.", prefix, keys(t.Keys()), t.Sample)
+	}
+	for _, row := range []struct {
+		n    int
+		what string
+	}{
+		{t.Strings - t.Guarded, "strings without a guard"}, {t.Guarded, "guarded strings"}, {t.Pools, "pools"},
+		{t.Claims - t.ClaimsOutside - t.PoolsOutside, "claims"},
+		{t.ClaimsOutside, "claims OUTSIDE the prefix, which go with their pools"},
+		{t.PoolsOutside, "claims on pools OUTSIDE the prefix; those pools stay, and get the amounts back"},
+		{t.Replies, "saved replies besides, which stay until they end"},
+	} {
+		if row.n > 0 {
+			o.say("  %12s  %s", humanize.Comma(int64(row.n)), row.what)
+		}
+	}
+}
+
+func explainStop(ctx context.Context, job kv.Job, err error) error {
+	if _, refused := errors.AsType[bulk.Refusal](err); refused {
+		return fmt.Errorf("nothing was changed: %w", err)
+	} else if errors.Is(err, bulk.ErrTakenOver) {
+		return fmt.Errorf("%w, so this one has stopped; `tutti status` shows whether %q is still closed", err, job.Prefix)
+	} else if ctx.Err() != nil {
+		err = errors.New("interrupted")
+	}
+	return fmt.Errorf("%w\nThe %s has not finished, so the prefix %q may be closed to clients. %s", err, job.Name(), job.Prefix, wayOut(string(job.Prefix), job.Name()))
+}
+
+func wayOut(prefix, job string) string {
+	deletion := fmt.Sprintf("tutti delete --prefix %s --yes", shellWord(prefix))
+	if job == "delete" {
+		return "To finish it: " + deletion
+	}
+	return "Run the same import again, or give it up, and delete all the prefix's keys: " + deletion
+}
+
+// shellWord quotes text for a shell, and keeps control characters from the terminal.
+func shellWord(text string) string {
+	if quoted := fmt.Sprintf("%q", text); quoted[1:len(quoted)-1] != text {
+		return "$'" + strings.ReplaceAll(quoted[1:len(quoted)-1], "'", `\'`) + "'"
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+func (o Operator) printClosedPrefixes(s *admin.Status) {
+	for _, c := range s.ClosedPrefixes {
+		o.say("  closed     the prefix %q refuses clients in %d of %d ensembles, until its %s has finished", c.Prefix, c.Ensembles, s.Ensembles.Total, c.For)
+		o.say("             Has that command stopped? %s", wayOut(c.Prefix, c.For))
+	}
+}

@@ -1,0 +1,116 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// This file is what an import and a delete do to one key. Both pass guards, and wait for marks and locks.
+
+// An Item is a string, a pool or a claim, apart from any ensemble.
+type Item struct {
+	Key []byte
+	// Form is zero for a string, and otherwise table.PoolForm or table.ClaimForm.
+	Form table.Form
+	// These are a string's.
+	Value   []byte
+	Guarded bool
+	Reserve int
+	// Capacity is a pool's, or the one with which a claim makes its pool. Used is how much of that pool may be taken in any case.
+	Pool                   []byte
+	Amount, Capacity, Used int64
+	Timer                  table.Timer
+}
+
+// These are the reasons for which Put refuses.
+var (
+	errItemDiffers = errors.New("exists already, and holds something else")
+	errNoPool      = errors.New("is a claim, but its pool's key holds something else")
+	errPoolIsShort = errors.New("is a claim, but its pool has too few left")
+)
+
+// Put writes an item with a fresh version. It leaves a key as it is if that has the same content, whatever its timer, and reports so.
+// It refuses any other key that exists. The caller must check for Blocked first.
+func (r Raw) Put(item *Item) (wasThere bool, err error) {
+	old, present := r.load(item.Key)
+	switch {
+	case !r.mayChange(item.Key):
+	case old.IsMark():
+		r.block(item.Key, marking)
+	case present && item.equals(old):
+		return true, nil
+	case item.Form == table.PoolForm && (!present || IsMadeByATake(old)): // Its claims may have come first.
+		r.Pools().SetCapacity(item.Key, item.Capacity)
+	case present:
+		return false, errItemDiffers
+	case r.basis.Horizon.Ends(table.Entry{Expiry: item.Timer}): // The other keys of its hold may have come earlier, and have ended since.
+		r.depends = max(r.depends, r.basis.Horizon.Seq)
+	case item.Form == table.ClaimForm:
+		return false, r.Pools().putClaim(item)
+	default:
+		e := table.Entry{Key: item.Key, Value: item.Value, Version: r.basis.Next, Expiry: item.Timer, Guarded: item.Guarded}
+		e.SetReserve(item.Reserve)
+		r.change(e)
+	}
+	return false, nil
+}
+
+func (item *Item) equals(stored table.Entry) bool {
+	if c := table.ReadClaim(stored); item.Form == table.ClaimForm {
+		return c.Amount == item.Amount && bytes.Equal(c.Pool, item.Pool)
+	}
+	if item.Form == table.PoolForm && stored.IsPool() {
+		capacity, lasting := CapacityOf(stored)
+		return lasting && capacity == item.Capacity
+	}
+	shown, _ := stored.Shown()
+	return item.Form == 0 && shown.Kind == table.Plain && bytes.Equal(shown.Value, item.Value)
+}
+
+// putClaim is a take, since the pool may lie outside the closed prefix, and be in use.
+func (ps Pools) putClaim(item *Item) error {
+	var p pool
+	if !p.open(ps.Txn, item.Pool) {
+		_ = ps.TakeRefusal()
+		return errNoPool
+	}
+	if !p.stored {
+		p.capacity = item.Capacity
+	}
+	if used := p.used() + item.Amount; p.taking > 0 && used > p.takingUpTo {
+		ps.block(p.key, taking)
+	} else if used > max(p.capacity, item.Used) {
+		return errPoolIsShort
+	}
+	asTaken := pool{key: p.key, capacity: item.Capacity}
+	e := table.Entry{Key: item.Key, Value: asTaken.claimFor(item.Amount), Version: ps.basis.Next, Expiry: ps.claimTimer(item.Timer), Kind: table.Pooled}
+	ps.change(e)
+	p.count(e, item.Amount, firmStake)
+	p.version = ps.Version()
+	p.save()
+	return nil
+}
+
+// AllKeys returns the table, without this transaction's own changes. The result waits for every write so far.
+func (r Raw) AllKeys() *table.Table {
+	r.depends = r.basis.Next - 1
+	return r.basis.Keys
+}
+
+// Purge deletes a string or a claim. It makes a pool end with its last claim, so the two may come in any order.
+func (r Raw) Purge(key []byte) {
+	stored, present := r.load(key)
+	var p pool
+	switch {
+	case !present:
+	case stored.IsMark():
+		r.block(key, marking)
+	case !stored.IsPool():
+		r.On(Conditional).Delete(key)
+	case r.mayChange(key) && p.open(r.Txn, key):
+		p.lasting = false
+		p.save()
+	}
+}

@@ -1,0 +1,156 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// An absent seat is a free one, so a prefix is closed to clients while an import or a delete has it half done. Each ensemble
+// stores its closures in a hidden entry, which elections, repairs and moves carry with the keys. Package bulk changes it.
+
+// A Job is one import or delete, however many runs it takes.
+type Job struct {
+	Prefix []byte
+	// File is the digest of what is imported, and zero for a delete.
+	File uint64 `json:",string"`
+}
+
+// Is reports whether two jobs are the same.
+func (j Job) Is(other Job) bool {
+	return j.File == other.File && string(j.Prefix) == string(other.Prefix)
+}
+
+// Overlaps reports whether some key can have both the job's prefix and another.
+func (j Job) Overlaps(prefix string) bool {
+	return strings.HasPrefix(prefix, string(j.Prefix)) || strings.HasPrefix(string(j.Prefix), prefix)
+}
+
+// Name is "import" or "delete".
+func (j Job) Name() string {
+	if j.File == 0 {
+		return "delete"
+	}
+	return "import"
+}
+
+// Refusal tells a client why it is kept out.
+func (j Job) Refusal() string {
+	return fmt.Sprintf("the keys that start with %q are closed until their %s has finished, so nothing was done; see tutti status", j.Prefix, j.Name())
+}
+
+// A Stage is how far a job has got in the whole cluster. It never falls while the job lasts.
+type Stage uint8
+
+const (
+	// ClosingPrefix means that no key has been changed yet, and ChangingKeys that some may have been.
+	ClosingPrefix Stage = iota
+	ChangingKeys
+	// Finished and Abandoned mean that the keys are whole, so ensembles are being opened.
+	Finished
+	Abandoned
+)
+
+// A Closure is one job's hold on one ensemble.
+type Closure struct {
+	Job
+	// Run numbers the command that may work on the job. A later one takes it over.
+	Run uint64
+	// Stage is kept only in the first ensemble.
+	Stage Stage
+	// Done counts the items that an import has been through here, or the keys that a delete has removed.
+	Done int
+	// TimersFrom is when the import's durations began here, or zero.
+	TimersFrom elapsed.Time
+}
+
+// Closures is an ensemble's. No two have the same prefix.
+type Closures struct {
+	List []Closure
+	// Ended is the highest run that has opened its prefix here. No run up to that can close one, so a late order does no harm.
+	Ended uint64
+}
+
+// ClosuresName is that of their entry.
+var ClosuresName = slices.Clip(table.HiddenName(table.ClosuresForm, nil))
+
+// ReadClosures decodes their entry, which may be absent.
+func ReadClosures(e table.Entry) (cs Closures) {
+	r := e.Fields()
+	for cs.Ended = r.Uint(); r.More(); {
+		cs.List = append(cs.List, Closure{Job{slices.Clone(r.Bytes()), r.Fixed()}, r.Uint(), Stage(r.Uint()), int(r.Uint()), elapsed.Time(r.Int())})
+	}
+	return cs
+}
+
+// Entry encodes cs.
+func (cs Closures) Entry(version table.Seq) table.Entry {
+	b := codec.AppendUint([]byte{byte(table.ClosuresForm)}, cs.Ended)
+	for _, c := range cs.List {
+		b = codec.AppendUint(codec.AppendFixed(codec.AppendBytes(b, c.Prefix), c.File), c.Run)
+		b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, c.Stage), c.Done), c.TimersFrom)
+	}
+	return table.Entry{Key: ClosuresName, Value: b, Version: version, Kind: table.Pooled}
+}
+
+// ClosedIn returns the closures among some keys, or nil if no prefix is closed.
+func ClosedIn(keys *table.Table) *Closures {
+	stored, _ := keys.Get(ClosuresName)
+	if cs := ReadClosures(stored); len(cs.List) > 0 {
+		return &cs
+	}
+	return nil
+}
+
+// Of returns the job that has closed a key, or nil.
+func (cs *Closures) Of(key []byte) *Job {
+	for i := range cs.List {
+		if prefix := cs.List[i].Prefix; len(key) >= len(prefix) && string(key[:len(prefix)]) == string(prefix) && !table.IsReserved(key) {
+			return &cs.List[i].Job
+		}
+	}
+	return nil
+}
+
+// Find returns the first job that is wanted, or nil. The closures may be nil.
+func (cs *Closures) Find(wanted func(Job) bool) *Job {
+	for i := 0; cs != nil && i < len(cs.List); i++ {
+		if wanted(cs.List[i].Job) {
+			return &cs.List[i].Job
+		}
+	}
+	return nil
+}
+
+// meetsClosure is told of each key that a run uses while any prefix is closed. A write that settles marks passes:
+// its request was prepared on keys that were open, and the job waits for it.
+func (tx *Txn) meetsClosure(key []byte) {
+	if tx.closedBy == nil && tx.urgency != Settling {
+		tx.closedBy = tx.basis.Closed.Of(key)
+	}
+}
+
+// ClosedBy returns a job whose keys the run has used, or nil. The request must then be refused, and show nothing of them.
+func (tx *Txn) ClosedBy() *Job { return tx.closedBy }
+
+// PassClosures lets an operator's run use closed keys.
+func (r Raw) PassClosures() { r.basis.Closed = nil }
+
+// Closures returns the ensemble's, even if no prefix is closed.
+func (r Raw) Closures() Closures {
+	stored, _ := r.load(ClosuresName)
+	return ReadClosures(stored)
+}
+
+// SetClosures replaces them.
+func (r Raw) SetClosures(cs Closures) {
+	r.change(cs.Entry(r.basis.Next))
+	r.setsClosures = true
+}
+
+// SetsClosures reports whether the transaction's write does.
+func (tx *Txn) SetsClosures() bool { return tx.setsClosures }

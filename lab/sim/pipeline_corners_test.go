@@ -185,3 +185,19 @@ func TestAReleaseWaitsForTheChecksOfItsSlotOnlyIfItEndsAClaim(t *testing.T) {
 		}
 	}
 }
+
+func TestABasketThatIsSureToBeRefusedHoldsUpOnlyItsOwnCopies(t *testing.T) {
+	s := new(scriptedSequence)
+	const order = " IFVER seat 0 SET seat x IFEQ state open"
+	loser, next, again := s.joining(t, "CAS.DO loser"+order), s.joining(t, "CAS.DO next"+order), s.joining(t, "CAS.DO loser IFVER other 0")
+	loser.Start()
+	next.Start()
+	_, wakes := loser.Ask(basket.Outlook{Intent: basket.Refusing, Failed: 3}, false)
+	if starts, _ := next.Start(); !starts || !slices.Contains(wakes, next.Place) {
+		t.Error("the next order for the seat waits for a refusal to be saved")
+	}
+	if starts, _ := again.Start(); starts {
+		t.Error("a request starts while its own key is being written")
+	}
+	loser.expect(t, admission.GiveUp, basket.Refusing, 0)
+}

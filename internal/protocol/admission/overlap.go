@@ -78,7 +78,7 @@ func (p *Place) Reopen() Wakes {
 func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 	// A change of leader may have turned its decision down.
 	switch {
-	case p.phase == refusing && o.Intent == basket.Refusing:
+	case p.phase == refusing && o.Intent == basket.Refusing && o.Failed == p.refusedBy:
 		return Send, nil
 	case p.relied:
 		return GiveUp, nil
@@ -222,12 +222,12 @@ func (st *stake) outcome(o basket.Outlook) outcome {
 
 // settle tells the other baskets what this one has found.
 func (p *Place) settle(o basket.Outlook) {
-	if p.phase = refusing; o.Intent == basket.Committing {
-		p.phase = committing
+	if p.phase = committing; o.Intent == basket.Refusing {
+		p.phase, p.refusedBy, p.relied = refusing, o.Failed, true
+		p.sleepers, p.heirs = append(p.sleepers, p.heirs...), nil
 	}
 	for st, others := range p.stakes {
 		st.passClaims(others)
-		p.relied = p.relied || p.phase == refusing && st.isShared()
 		if found := st.outcome(o); found != unknown && (st.role == checks || p.phase == committing) {
 			left, _ := st.leftAfter(o)
 			st.tellLater(others, found, left)

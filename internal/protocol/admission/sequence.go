@@ -11,7 +11,7 @@ import (
 // Sequence orders one connection's requests across slots by key, among themselves and with its other commands. Those others need
 // a Place only while it Has their slot. They are never ordered against each other here, since an Order does that.
 //
-// A command starts when the earlier ones that conflict with it have left. Two baskets do not conflict by making the same
+// A command starts when the earlier ones that conflict with it have left, or are sure to be refused. Two baskets do not conflict by making the same
 // check, or by taking from one pool. They overlap, and overlap.go says how each still gets the result of the order sent.
 //
 // A command waits only for earlier ones. While it has marks, it waits only for those that are marking, and stops if one of them is held up. Calls must not overlap. Those that return Wakes
@@ -42,6 +42,8 @@ type Place struct {
 	yields bool
 	// relied is set if later baskets rely on how it has been settled, so that it must not end otherwise.
 	relied bool
+	// refusedBy is the clause of the refusal that it has been let save, or zero.
+	refusedBy int
 	// behind counts the earlier takes from its busiest pool that were unsettled when it started.
 	behind uint64
 	// isClear is set once no earlier command conflicts with it, or is too far ahead. That cannot change.

@@ -111,6 +111,8 @@ func (st *stake) conflictsWith(earlier *stake) bool {
 	switch {
 	case !st.place.spans && !earlier.place.spans:
 		return false
+	case earlier.place.refusedBy > 0 && earlier.clause > 0 && st.place.isBasket:
+		return false // It will change nothing but its own key.
 	case st.role == needsSlot || earlier.role == needsSlot:
 		return true
 	case st.key == earlier.key:

@@ -139,7 +139,7 @@ func newForwarded() *Forwarded {
 }
 
 func (f *Forwarded) recycle() {
-	f.Encoded, f.Uses, f.Ticket, f.Place = nil, nil, nil, nil
+	f.Encoded, f.Ticket = nil, nil
 	f.reserved, f.coordination = 0, 0
 	f.Doubt = admission.RetryState{}
 	spareForwarded.Put(f)

@@ -19,8 +19,8 @@ import (
 const maxBacklog = 4 << 20
 
 // mostCoordination is how much more it may have for requests across slots that are under way. A library that pipelines all its
-// callers has a thousand orders of 14 KiB there, when a pool has sold out.
-const mostCoordination = 16 << 20
+// callers has a thousand orders of 25 KiB there, when a pool has sold out.
+const mostCoordination = 32 << 20
 
 // A gateway cannot know how long a reply will be. Beyond shallowBacklog, it sets aside room for the longest that
 // a read may get. Other replies are charged when they come, so that short pipelines need not borrow.

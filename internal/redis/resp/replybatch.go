@@ -41,7 +41,7 @@ func formVolleys(commands []*Forwarded) {
 // finish has the command's reply sent.
 func (f *Forwarded) finish() {
 	v := f.volley
-	f.volley = nil
+	f.volley, f.Uses, f.Place = nil, nil, nil // The reply may wait for long, and no longer pays for these.
 	// Once the first has been released, its memory may serve a command of another volley, but never one of this.
 	isFirst := v != nil && v.first == f
 	if isFirst {

@@ -25,10 +25,10 @@ func (g *forwarder) span() *wire.Error {
 		return command.ErrArity(call.Spec.Name) // Slot has checked all else.
 	}
 	g.submitUnsent()
-	f := g.encode(job{slot: slot.Of(request.Key), writes: call.Spec.Writes, cost: call.Cost()})
+	f := g.encode(job{slot: slot.Of(request.Key), writes: call.Spec.Writes})
 	f.Uses = slices.Grow(f.Uses, len(request.Clauses)+2)
 	f.Uses.AddBasket(request)
-	coordination := (spanCopies-1)*call.Bytes() + spanBytes*min(len(request.Clauses), basket.MaxSlots)
+	coordination := call.Cost() + (spanCopies-1)*call.Bytes() + spanBytes*min(len(request.Clauses), basket.MaxSlots)
 	f.ReplyLimit += coordination
 	f.coordination = coordination + f.Uses.Bytes()
 	f.request.cost += f.coordination

@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"strings"
 	"sync"
@@ -123,9 +125,9 @@ func (a *accounts) run(ctx context.Context) {
 	}
 }
 
-// connectAnonymous tries until the account has a client, or until ctx ends.
+// connectAnonymous tries until the account has a client, or until ctx ends. It logs each new reason for failing.
 func (a *accounts) connectAnonymous(ctx context.Context) {
-	for warned := false; ctx.Err() == nil; warned = true {
+	for warned := map[string]bool{}; ctx.Err() == nil; {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
 		cluster, err := a.dial(attempt, "", "")
 		if err == nil {
@@ -136,12 +138,28 @@ func (a *accounts) connectAnonymous(ctx context.Context) {
 			return
 		}
 		a.anonymous.trouble.Store(&err)
-		if !warned && ctx.Err() == nil {
+		if kind := kindOfTrouble(err); !warned[kind] && ctx.Err() == nil {
+			warned[kind] = true
 			a.cfg.Log.Warn("cannot use the cluster yet; if it has credentials, give --ca", "error", err)
 		}
 		<-attempt.Done()
 		cancel()
 	}
+}
+
+// kindOfTrouble is the same for errors that differ only in which node has been asked, or in how that was out of reach.
+func kindOfTrouble(err error) string {
+	if refusal := nodeError(err); refusal != nil {
+		kind, _, _ := strings.Cut(refusal.String(), ":")
+		return kind
+	}
+	if _, isNetwork := errors.AsType[net.Error](err); isNetwork {
+		return "no answer"
+	}
+	for errors.Unwrap(err) != nil {
+		err = errors.Unwrap(err)
+	}
+	return err.Error()
 }
 
 // dial keeps all accounts to one cluster, and so has every node tried that any of them knows of. Those of the

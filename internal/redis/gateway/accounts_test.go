@@ -45,3 +45,22 @@ func TestALoginSaysThatTheGatewayHasAnotherClustersName(t *testing.T) {
 		t.Errorf("the log says:\n%s", logged)
 	}
 }
+
+func TestAGatewayLogsEachNewReasonWhyItCannotUseTheCluster(t *testing.T) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	defer log.Close()
+	count := func(text string) int {
+		logged, err := os.ReadFile(log.Name())
+		must(t, err)
+		return strings.Count(string(logged), text)
+	}
+	g, err := Start(Config{Addrs: []string{"0123456789abcdef@" + l.Addr().String()}, Listen: "127.0.0.1:0", Log: slog.New(slog.NewTextHandler(log, nil))})
+	must(t, err)
+	defer g.Stop()
+	await(t, "the node's silence is logged", func() bool { return count("cannot use the cluster yet") == 1 })
+	startNode(t, l, nil)
+	await(t, "its refusal is logged", func() bool { return count("wrong cluster") == 1 })
+}

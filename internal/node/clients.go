@@ -50,7 +50,7 @@ func (n *Node) submitSome(requests []*kv.Request) (rest []*kv.Request) {
 		sorted[i] = append(sorted[i], core.Submission{Ensemble: id, Request: req})
 		addressed |= 1 << i
 	}
-	n.lanes.visit(addressed, func(i int, l *lane) {
+	n.lanes.visitAs((*lane).lockForClient, addressed, func(i int, l *lane) {
 		for _, left := range l.core.Submit(sorted[i]...) {
 			rest = append(rest, left.Request)
 		}

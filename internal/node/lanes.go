@@ -24,6 +24,10 @@ type lane struct {
 	// piled is set while outbox has anything between steps.
 	piled atomic.Bool
 
+	// door is held by the one client that may wait for mu. Go's mutex serves a queue in order, and the node's own work takes
+	// it many times for each commit. Behind dozens of clients each time, it would never finish what they had started.
+	door sync.Mutex
+
 	mu    sync.Mutex
 	core  *core.Lane
 	batch *store.Batch // the open one
@@ -114,10 +118,21 @@ func (ls lanes) all() laneSet { return 1<<len(ls) - 1 }
 
 // visit calls step for each of some lanes, under its lock.
 // It takes those that are free first, and waits only if none is.
-func (ls lanes) visit(left laneSet, step func(i int, l *lane)) {
+func (ls lanes) visit(left laneSet, step func(i int, l *lane)) { ls.visitAs((*lane).lock, left, step) }
+
+func (l *lane) lock() { l.mu.Lock() }
+
+func (l *lane) lockForClient() {
+	l.door.Lock()
+	l.mu.Lock()
+	l.door.Unlock()
+}
+
+// visitAs is visit with the given way of waiting for a lane.
+func (ls lanes) visitAs(await func(*lane), left laneSet, step func(i int, l *lane)) {
 	a := newAnswers()
 	for left != 0 {
-		i := ls.lockAny(left)
+		i := ls.lockAny(left, await)
 		step(i, ls[i])
 		left &^= 1 << i
 		ls[i].unlock(a)
@@ -125,14 +140,14 @@ func (ls lanes) visit(left laneSet, step func(i int, l *lane)) {
 	a.give()
 }
 
-func (ls lanes) lockAny(among laneSet) int {
+func (ls lanes) lockAny(among laneSet, await func(*lane)) int {
 	for rest := among; rest != 0; rest &= rest - 1 {
 		if i := bits.TrailingZeros(uint(rest)); ls[i].mu.TryLock() {
 			return i
 		}
 	}
 	i := bits.TrailingZeros(uint(among))
-	ls[i].mu.Lock()
+	await(ls[i])
 	return i
 }
 

@@ -157,6 +157,8 @@ type Core struct {
 	lastRoutes *meta.Routes
 	lineage    lineageKeeper
 	stats      Stats
+	// broadcasts is the settler's.
+	broadcasts broadcasts
 	elections  []Election
 	// reservedForFeeds is as counted in the ledger.
 	reservedForFeeds int64

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -57,14 +58,33 @@ func (s settler) ensembleOf(m *participant.Message) quorum.EnsembleID {
 	return quorum.EnsembleID(slot.Ensemble(m.Slot(), s.Meta().Cluster.Ensembles))
 }
 
-// send goes to every member, since this node may not hear of a new leader there while the root is down.
-// It goes through the sender's own ensemble too, whose members may be the only ones that it hears.
+// broadcasts counts the messages that have gone to every member since some time.
+type broadcasts struct {
+	since mono.Time
+	count int
+}
+
+// mostBroadcasts is for one lease period. Each is run several times over, and an overload makes thousands of entries overdue at once.
+const mostBroadcasts = 64
+
+// send goes to every member, since this node may not hear of a new leader there while the root is down. It goes through
+// the sender's own ensemble too, whose members may be the only ones that it hears. Beyond mostBroadcasts, it goes only to the leader.
 func (s settler) send(m participant.Message, own quorum.List) {
-	if rec := s.Meta().Ensemble(s.ensembleOf(&m)); rec != nil {
-		m.From = s.cfg.Self
+	id, b := s.ensembleOf(&m), &s.broadcasts
+	rec := s.Meta().Ensemble(id)
+	if rec == nil {
+		return
+	}
+	if s.env.Now.Sub(b.since) >= s.env.Leases.Period() {
+		*b = broadcasts{since: s.env.Now}
+	}
+	m.From = s.cfg.Self
+	if b.count++; b.count <= mostBroadcasts {
 		for _, member := range slices.Concat(rec.View.Members(), own.Without(rec.View.Members()...).Without(m.From)) {
 			s.sendTo(member, &m)
 		}
+	} else if leader := s.route(id).Node; leader != 0 {
+		s.sendTo(leader, &m)
 	}
 }
 

@@ -50,7 +50,7 @@ var errContended = ServerError("TRYAGAIN undecided: other requests across slots 
 func (b *batch) conduct(call *Call) {
 	d := &conductor{client: b.client, began: b.now, deadline: call.deadline, group: call.relay.Group, payer: call.relay.Payer, call: call}
 	call.keepsPlace = call.named.request.Pays()
-	if b.client.meetsOutage(call.named.request, 2*b.client.options.StartWithin) {
+	if b.client.meetsOutage(call.named.request, b.now, 2*b.client.options.StartWithin) {
 		d.start(b) // That is longer than a failover, so it would only keep a pass from others.
 	} else if starts, err := b.client.conductors.queue.enter(d, b.now); err != nil {
 		call.finish(err)
@@ -59,10 +59,10 @@ func (b *batch) conduct(call *Call) {
 	}
 }
 
-// meetsOutage reports whether a request needs an ensemble that has been asked in vain for so long.
-func (c *Client) meetsOutage(r *basket.Request, atLeast time.Duration) bool {
+// meetsOutage reports whether a request needs an ensemble that has been asked in vain for so long. In an overload all are, and none counts.
+func (c *Client) meetsOutage(r *basket.Request, now instant, atLeast time.Duration) bool {
 	isDown := c.Outage(atLeast)
-	return isDown != nil && (isDown(slot.Of(r.Key)) ||
+	return isDown != nil && !c.conductors.queue.isCrowded(now) && (isDown(slot.Of(r.Key)) ||
 		slices.ContainsFunc(r.Clauses, func(clause basket.Clause) bool { return isDown(slot.Of(clause.Key)) }))
 }
 
@@ -86,14 +86,16 @@ func (d *conductor) review(b *batch) {
 		d.mu.Unlock()
 		return
 	}
-	usher := call.named.usher
+	usher, isHold := call.named.usher, !call.keepsPlace
 	if b.now < d.renewAt {
 		d.mu.Unlock()
 	} else {
 		d.renewAt = max(d.renewAt+basket.RenewEvery, b.now+basket.RenewEvery/2)
-		isStuck := d.client.meetsOutage(call.named.request, basket.RenewEvery/2)
+		isStuck := d.client.meetsOutage(call.named.request, b.now, basket.RenewEvery/2)
 		if d.advance(b, (*basket.Coordinator).Renew); isStuck {
 			d.client.conductors.queue.leave(b, d, troubled)
+		} else if isHold && d.client.conductors.queue.sheds(d, b.now) {
+			d.callOff()
 		}
 	}
 	if usher != nil && usher.Review() {

@@ -12,9 +12,10 @@ import (
 //
 // No request passes another, since it may have to wait for an earlier one of its caller.
 type spanQueue struct {
-	mu      sync.Mutex
-	window  window
-	waiting []*conductor
+	mu       sync.Mutex
+	window   window
+	crowding crowding
+	waiting  []*conductor
 	// mayHaveHolds is false if all that wait are payments or releases.
 	mayHaveHolds bool
 	alarm        *time.Timer // nil unless it is set
@@ -58,6 +59,7 @@ func (q *spanQueue) refuseLastHold(s *sweeper) bool {
 }
 
 func (q *spanQueue) admit(d *conductor, now instant) (admitted bool) {
+	q.window.giveWay(now, q.crowding.take(now))
 	d.pass, admitted = q.window.enter(now, d.began, d.deadline)
 	return admitted
 }
@@ -89,6 +91,26 @@ func (q *spanQueue) takeEnded(now instant) (ended []*Call) {
 		return over
 	})
 	return ended
+}
+
+// isCrowded is that of the window.
+func (q *spanQueue) isCrowded(now instant) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.window.isCrowded(now)
+}
+
+// sheds reports whether a hold that is under way should be called off. It gives up its pass if so.
+func (q *spanQueue) sheds(d *conductor, now instant) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	w := &q.window
+	if d.pass.met == 0 || !w.isCrowded(now) || now-d.pass.at < staleAfter || w.inside <= 2*w.limit() {
+		return false
+	}
+	w.leave(now, d.pass, troubled)
+	d.pass = pass{}
+	return true
 }
 
 // leave gives up a request's pass, if it still has one.

@@ -25,6 +25,8 @@ type window struct {
 	mean, timeout time.Duration
 	// heldAt is when a call was last held back.
 	heldAt instant
+	// crowdedUntil is for crowding.go.
+	crowdedUntil instant
 	pressure
 }
 
@@ -136,7 +138,7 @@ func (w *window) isFull() bool { return w.inside >= w.limit() }
 
 // enter returns false if the call must wait.
 func (w *window) enter(now, joined, deadline instant) (pass, bool) {
-	if w.isFull() && now-w.movedAt >= 4*max(w.target, w.slowest) {
+	if w.isFull() && !w.isCrowded(now) && now-w.movedAt >= 4*max(w.target, w.slowest) {
 		// They all wait for something else, such as an ensemble that is down, and must not hold up the others.
 		w.lent += max(w.inside-w.limit(), 0) + max(silentGrowth, w.size/4)
 	}

@@ -98,6 +98,8 @@ func (s Status) MayResend(write bool) bool { return s >= Moved || s == Unknown &
 type Reply struct {
 	ID     ID
 	Status Status
+	// Crowded is set if the connection's requests have lately had to wait for the node's processors. The sender should then send less.
+	Crowded bool
 	// Body is one RESP reply. Unless the status is that of a result, it is an error that tells people why.
 	Body []byte
 }
@@ -155,13 +157,19 @@ func ReadRequest(b []byte, r *Request) (size int, err error) {
 }
 
 // AppendReplyHeader is like AppendRequestHeader.
-func AppendReplyHeader(b []byte, id ID, status Status, length int) []byte {
-	return append(le.AppendUint32(le.AppendUint32(b, uint32(length)), uint32(id)), byte(status))
+func AppendReplyHeader(b []byte, r Reply, length int) []byte {
+	if r.Crowded {
+		r.Status |= isCrowded
+	}
+	return append(le.AppendUint32(le.AppendUint32(b, uint32(length)), uint32(r.ID)), byte(r.Status))
 }
+
+// isCrowded is a bit of the status's byte.
+const isCrowded Status = 1 << 7
 
 // AppendReply appends a whole reply.
 func AppendReply(b []byte, r Reply) []byte {
-	return append(AppendReplyHeader(b, r.ID, r.Status, len(r.Body)), r.Body...)
+	return append(AppendReplyHeader(b, r, len(r.Body)), r.Body...)
 }
 
 // shortestReply is RESP3's null.
@@ -172,12 +180,12 @@ func ReadReply(b []byte) (r Reply, size int, err error) {
 	if len(b) < ReplyHeader {
 		return Reply{}, 0, nil
 	}
-	length, status := le.Uint32(b), Status(b[8])
+	length, status := le.Uint32(b), Status(b[8])&^isCrowded
 	if length < shortestReply || length > MaxReply || status > Goodbye {
 		return Reply{}, 0, ErrMalformed
 	}
 	if size = ReplyHeader + int(length); size > len(b) {
 		return Reply{}, 0, nil
 	}
-	return Reply{ID(le.Uint32(b[4:])), status, b[ReplyHeader:size:size]}, size, nil
+	return Reply{ID(le.Uint32(b[4:])), status, Status(b[8])&isCrowded != 0, b[ReplyHeader:size:size]}, size, nil
 }

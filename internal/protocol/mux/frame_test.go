@@ -26,7 +26,7 @@ func TestARequestHasItsBodyOnlyOnceItIsWhole(t *testing.T) {
 }
 
 func TestAReplyIsReadOnlyOnceItIsWhole(t *testing.T) {
-	sent := Reply{ID: 7, Status: Moved, Body: []byte("-MOVED 1 n2:7379\r\n")}
+	sent := Reply{ID: 7, Status: Moved, Crowded: true, Body: []byte("-MOVED 1 n2:7379\r\n")}
 	stream := AppendReply(nil, sent)
 	for have := range len(stream) + 1 {
 		want, wantSize := Reply{}, 0
@@ -43,7 +43,7 @@ func TestAFrameThatIsTooLongIsRefusedByItsHeader(t *testing.T) {
 	if _, err := ReadRequest(AppendRequestHeader(nil, new(Request), MaxRequest+1), new(Request)); err != ErrMalformed {
 		t.Errorf("a request: %v", err)
 	}
-	if _, _, err := ReadReply(AppendReplyHeader(nil, 1, Answered, MaxReply+1)); err != ErrMalformed {
+	if _, _, err := ReadReply(AppendReplyHeader(nil, Reply{ID: 1, Status: Answered}, MaxReply+1)); err != ErrMalformed {
 		t.Errorf("a reply: %v", err)
 	}
 }

@@ -132,7 +132,7 @@ func (c *conn) endBatch() {
 	}
 	c.answered, c.started = [Kinds]int{}, 0
 	if f := c.frames; f != nil {
-		f.seal(c.out)
+		c.sealFrame()
 		freeOutput(c.out)
 		c.out, f.out = f.out, nil
 	}

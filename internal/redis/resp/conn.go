@@ -221,10 +221,13 @@ func (c *conn) serve() {
 	var fatal *wire.Error
 	for fatal == nil && !c.quitting && !c.ending() && c.ahead.overrun == nil {
 		if fatal = c.read(); fatal == nil {
+			began := c.budget.ledger.Now()
 			if c.budget.member.Due() {
 				c.takeTurn(keepBatch)
 			}
-			fatal = c.runBatch()
+			if fatal = c.runBatch(); c.frames != nil {
+				c.replies.crowded.Store(c.budget.ledger.Now()-began > crowdedAfter)
+			}
 			c.watchExec()
 			if c.wantsFrames {
 				c.beginFrames()

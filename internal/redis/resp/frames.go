@@ -43,6 +43,9 @@ type terms struct {
 	waits bool
 }
 
+// crowdedAfter is how long a batch may take, with its waits for a turn and for locks, before its sender is told to send less.
+const crowdedAfter = 10 * time.Millisecond
+
 // mostWaiting keeps the requests that wait for marks from taking all of a connection's backlog.
 const mostWaiting = maxBacklog / submittedBytes / 2
 
@@ -175,7 +178,7 @@ func (c *conn) handleFrame(a *lookahead, p *parsed) {
 	default:
 		c.handle(a, p)
 	}
-	f.seal(c.out)
+	c.sealFrame()
 	if pass.Place != 0 {
 		c.local.endPlace()
 	}
@@ -202,18 +205,18 @@ func (l *local) endPlace() {
 	l.tx.Pass.Place = 0
 }
 
-// seal moves the reply in hand, if there is one, into a frame.
-func (f *framing) seal(reply *wire.Output) {
-	if length := reply.Len(); length > 0 {
-		writeHeader(f.out, f.id, f.status, length)
+// sealFrame moves the reply in hand, if there is one, into a frame.
+func (c *conn) sealFrame() {
+	if f, reply := c.frames, c.out; reply.Len() > 0 {
+		c.replies.writeHeader(f.out, f.id, f.status, reply.Len())
 		f.out.Append(reply)
 		reply.Rewind(wire.Mark{})
 	}
 }
 
-func writeHeader(out *wire.Output, id mux.ID, status mux.Status, length int) {
+func (r *replies) writeHeader(out *wire.Output, id mux.ID, status mux.Status, length int) {
 	var header [mux.ReplyHeader]byte
-	out.Copy(mux.AppendReplyHeader(header[:0], id, status, length))
+	out.Copy(mux.AppendReplyHeader(header[:0], mux.Reply{ID: id, Status: status, Crowded: r.crowded.Load()}, length))
 }
 
 // statusOf returns that of a request which has ended with an error.

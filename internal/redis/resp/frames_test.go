@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -23,6 +24,8 @@ type framedClient struct {
 	last mux.ID
 	// early has the replies that have come before they were wanted.
 	early map[mux.ID]string
+	// crowded is that of the last reply.
+	crowded bool
 }
 
 func (c *testClient) frames() *framedClient {
@@ -76,6 +79,7 @@ func (c *framedClient) replyTo(id mux.ID) string {
 		} else if size > 0 {
 			body := testClient{r: bufio.NewReader(bytes.NewReader(r.Body))}
 			c.early[r.ID], frame = statusNames[r.Status]+" "+body.reply(), nil
+			c.crowded = r.Crowded
 		}
 	}
 	defer delete(c.early, id)
@@ -291,4 +295,24 @@ func TestWinnersRunOnceAndLosersAloneAreNotSubmitted(t *testing.T) {
 	if _, submitted := count(); submitted != longestStreak {
 		t.Errorf("of %d losers, %d were submitted", writes, submitted)
 	}
+}
+
+func TestRepliesSayWhenRequestsHaveHadToWaitForTheNode(t *testing.T) {
+	f := start(t, Config{})
+	c := f.dial().frames()
+	var slow mux.ID
+	f.node.with(func() {
+		slow = c.start(relayed, "GET a")
+		time.Sleep(10 * crowdedAfter)
+	})
+	c.expectFrom(slow, "answered nil")
+	if c.run(relayed, "PING => answered PONG"); !c.crowded {
+		t.Error("the reply after a long wait is not crowded")
+	}
+	for range 1000 {
+		if c.run(relayed, "PING => answered PONG"); !c.crowded {
+			return
+		}
+	}
+	t.Error("replies stay crowded")
 }

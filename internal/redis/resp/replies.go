@@ -49,6 +49,8 @@ type replies struct {
 	gathers bool
 	// anyOrder is set if the connection speaks in frames.
 	anyOrder bool
+	// crowded is for mux.Reply.
+	crowded atomic.Bool
 	// outlet is the replies that has the socket: this one, or for a worker that of its connection.
 	outlet *replies
 

@@ -134,7 +134,7 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	}
 	answered := s.reply.Len() > 0 // A script that runs again has no reply yet.
 	if answered && s.conn.replies.anyOrder {
-		writeHeader(out, s.id, status, s.reply.Len())
+		s.conn.replies.writeHeader(out, s.id, status, s.reply.Len())
 	}
 	out.Append(&s.reply)
 	out.Append(&s.following)

@@ -19,6 +19,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [a-cheaper-fence](a-cheaper-fence.md) | the fence in shards, and why hang-ups are still asked for one by one |
 | [fewer-writes-for-a-basket](fewer-writes-for-a-basket.md) | the home's part in the decision, cheaper refusals, and why a basket still costs so much |
 | [waiting-at-the-leader](waiting-at-the-leader.md) | coordinators that wait without polling, and "too few" at a pool whose units keep coming back |
+| [rounds-at-a-sold-out-pool](rounds-at-a-sold-out-pool.md) | why a sell-out collapsed the sale, and what ends a round of takes |
 | [tickets-and-positions](tickets-and-positions.md) | baskets without reservations, stored aborts or placing; which version a key gets; what a refusal needs |
 | [remnants](remnants.md) | no verdict tears a basket, at no further write |
 | [frames](frames.md) | replies in any order between Tutti's own processes; workers; what order had been doing unseen |
@@ -57,6 +58,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [saved-replies](saved-replies.md), [pools](pools.md) | requests that can be sent again, and their budget; a quantity whose holds come back by themselves |
 | [rules-of-an-order](rules-of-an-order.md) | limits that change, partial refunds, counters, room for a payment, and showing what is left |
 | [overload-and-distance](overload-and-distance.md) | how much a client sends at once, and whom it refuses |
+| [overload-among-many-clients](overload-among-many-clients.md) | a collapse that one client never shows, and nodes that say when they are crowded |
 | [across-slots](across-slots.md) | one request on many slots: the protocol, why it is safe, and what it costs |
 | [seeing-through-marks](seeing-through-marks.md) | one view of undecided keys for expiry, pools, votes and subscribers |
 | [eras](eras.md) | replacing a lost root: first shut the old one out, then ask what it did |

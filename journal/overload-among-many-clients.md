@@ -1,0 +1,48 @@
+# An overload among many clients
+
+## The problem
+
+[On separate machines](where-the-time-goes.md), five nodes that were offered 4,000 orders a second won 359, and a hot pool's leader made 14 syncs a second. One client had never shown that.
+Eight Go clients do on one machine, with five nodes on four cores. Each is `shop -gateway ... -clients go -rates 2000 -turn-away -sell-out=false -watch=false` against one `tutti dev`.
+
+Each node then made 5 to 12 syncs a second, every write timed out, and the cluster had not recovered 15 s later. The capacity is about 2,700 orders won a second.
+
+## What was tried
+
+The machine was busy, and the collapse is a matter of chance, so each change ran two to four times. They are in the order of our guesses.
+
+| Guess | Change | Result |
+|---|---|---|
+| Clients get 10 ms between two looks at the other nodes' sockets | Rounds of 0.4, 0.5 or 1 ms | It collapsed in 4 runs of 6. The first run had been a lucky one, and misled us. |
+| The same, by writes | A round has 32 or 128 writes | It collapsed in 3 runs of 5. |
+| Leaders ask about overdue baskets too widely | Beyond 64 in a lease period, only the home's leader is asked | It collapsed in its one run. Kept, since it only removes work. |
+| The goroutine that syncs starves | Clients wait for a lane one at a time | A dump had shown 32 connections queued at the lane's mutex. Syncs rose from 6 to 28 a second, but ticks then took 37% of the time, and it collapsed in 4 of 4. Kept. |
+| Too much is let in | A node turns new baskets down while its lanes have a queue | Worse, since each came again and again. |
+| The client lends its window too much room | Lend once, and excuse a basket for an outage only while others are answered | It collapsed in 4 of 4. |
+
+Only then did we log the window, which we should have done first. It showed two faults.
+
+1. **Each client took the others' queue for distance.** Its floor became 306 ms, and its target 479. The cluster gives a basket up after 350 ms. [That limit was known](overload-and-distance.md#limits), but a model whose capacity never falls had made it look harmless.
+2. **Slow ensembles then counted as an outage,** and a basket that needs one takes no place in the window. So the window stood nearly empty while each client started all that it had.
+
+## The design
+
+No measurement of a client's own can tell those queues from distance. The least round trip to a node would, but a proxy hides it from the kernel, and a client that joins an overload never sees it.
+
+So a node says so. A reply is *crowded* if its connection's last batch took over 10 ms, with its waits for a turn and for locks. Every 50 ms in which over a quarter of its replies were, a client shrinks its window of baskets by up to a quarter.
+For the next half second it lends no room, and sees no outage. A window that is less than half full is left alone, so a modest client does not pay for a flood.
+
+With 24 clients that still collapsed. Their first windows let in 3,000 baskets, which began again and again for as long as their callers would wait. So while over twice as many are under way as the window allows, holds older than 400 ms are called off.
+
+## Results
+
+| Clients, and orders offered a second | Before: won a second | Now | Now, if clients may queue at a lane |
+|---|--:|--:|--:|
+| 8, and 16,000 | 560 to 1,290, with most unanswered | 2,450 to 2,790 in four runs, all answered | 2,110, 2,330 |
+| 24, and 14,400 | not run | 1,670, 1,840, all answered | 2,070 |
+
+So the order at the lanes gains nothing for certain here, and nor did it with one ensemble. It is for a hot leader in a large fleet, whose replies are too few to shrink anybody's window.
+
+## Limits
+
+The signal knows nothing of queues at followers or disks, so the window still measures its floor as before. Commands of one slot do not heed it.

@@ -53,6 +53,20 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 	}
 }
 
+// The pool is small, so that sold places are given back too.
+func TestNoRequestOfBenchForStandingRoomIsRefusedAsBlind(t *testing.T) {
+	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
+	sale := onsale.Defaults()
+	sale.Connect = onsale.Tutti(client.Options{Addrs: c.Address(), Timeout: time.Minute, StartWithin: 2 * time.Second})
+	sale.Seats, sale.Standing, sale.Pool, sale.Reads, sale.Writes, sale.Duration = 900, 1, 200, 0, 500, 2*time.Second
+	report, err := onsale.Run(devtest.Context(t), sale)
+	devtest.Must(t, err)
+	devtest.Must(t, report.Err())
+	if len(report.Failures) > 0 || report.Summary.Standing.Count < 100 {
+		t.Errorf("%d places were won, and these requests failed: %v", report.Summary.Standing.Count, report.Failures)
+	}
+}
+
 func TestTwoCopiesOfBenchShareASale(t *testing.T) {
 	c, ctx := devtest.Start(t, devcluster.Config{}), devtest.Context(t)
 	merge := []string{"bench", "merge", "--json", "--phase", "all=0"}

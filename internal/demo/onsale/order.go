@@ -12,6 +12,8 @@ type order struct {
 	key    string // of the claim
 	amount int64
 	parts  []part
+	// version is that of a claim without parts, from the reply to its take until it is confirmed, and otherwise zero.
+	version int64
 	// mayEnd is the earliest that the claim can rightly be gone. It is zero until the claim is granted, and once it is
 	// being released, and never while it is sold.
 	mayEnd int64
@@ -57,7 +59,7 @@ func (w *worker) prepareOrder(kind Kind, why errand, ttl time.Duration, due, now
 	case Hold:
 		more.asked = o.amount
 	case Confirm:
-		o.confirming, o.endsBy = true, 0
+		o.confirming, o.endsBy, o.version = true, 0, 0
 	case Release:
 		s.retime(o, 0)
 	}
@@ -68,11 +70,15 @@ func (w *worker) prepareOrder(kind Kind, why errand, ttl time.Duration, due, now
 	}
 	if op.Command = s.venue.appendClaimClause(op.Command, op, o); kind == Hold {
 		op.Command[0] = "POOL.TAKE"
+	} else if kind == Release && o.version != 0 {
+		op.Command = append(op.Command[:0], "CAS.DEL", o.key, strconv.FormatInt(o.version, 10))
 	} else if kind == Release {
-		// A take whose reply was lost has no known version.
-		op.Command = append(op.Command[:0], "DELIFEQ", o.key, strconv.FormatInt(o.amount, 10))
+		op.Command = append(op.Command[:0], "EVAL", releaseScript, "1", o.key)
 	}
 }
+
+// releaseScript deletes a claim whose version is not known. No two orders share a claim's key, so this can undo no other's.
+const releaseScript = "local version = redis.call('CAS.GET', KEYS[1])[1][2] return version > 0 and redis.call('CAS.DEL', KEYS[1], version) or 0"
 
 func (v *venue) appendClaimClause(words []string, op *Op, o *order) []string {
 	switch op.Kind {
@@ -155,7 +161,7 @@ func (o *order) readReply(op *Op) (r orderReply, ok bool) {
 	case len(list) < 2:
 		return r, false
 	case len(o.parts) == 0:
-		r.left = number(1)
+		o.version, r.left = number(0), number(1)
 		return r, number(0) > 0 && r.left >= 0
 	}
 	seats := 0

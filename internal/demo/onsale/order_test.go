@@ -49,8 +49,10 @@ func (s *fakeStore) command(op *Op) any {
 		return "OK"
 	case "POOL.GET":
 		return []any{s.pool.capacity, held, sold}
-	case "DELIFEQ":
-		return s.clauses([]string{"DEL", words[1]}, 0, left)[0]
+	case "CAS.DEL":
+		return s.clauses([]string{"IFVER", words[1], words[2], "DEL", words[1]}, 0, left)[0]
+	case "EVAL":
+		return s.clauses([]string{"DEL", words[3]}, 0, left)[0]
 	case "CAS.DO":
 		return s.clauses(words[2:], op.TTL, left)
 	case "POOL.TAKE":

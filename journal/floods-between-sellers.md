@@ -48,7 +48,18 @@ The frames' callers tell a node which address behind a gateway sent a request. B
 
 Floods of reads are still left to the rota, and cost the others 1.3 to 2.4 times their p99 on the quiet machine, and 3 to 5 times on four cores. S4, S9 and S8 are untouched: the first two are about programs that share a user.
 
-## Tried without gain
+## A flood that is slowed below its deadlines
 
-For A21, a write whose deadline had passed while its connection was held got its credit back, so that a backlog would be turned down quickly. Of about 600,000 writes in 15 s, 856 and 96 got `TIMEOUT` with that, and none without. On two cores it was 96 and 4,000 against 8 and 356.
-We infer that what is left comes from a gateway with one processor and 6,000 connections, and not from the brake.
+Without the floor, a slowed flood can have more under way than it may start in time. Writes that were then too late were still charged, so its credit went on turning them down. They now get it back.
+We first judged that by A21's test, where it gained nothing: of about 600,000 writes, 856 and 96 got `TIMEOUT` with it, and none without. That flood is hardly slowed, so we infer that its timeouts come from a gateway with one processor and 6,000 connections.
+
+A small morning on four cores did show it. Its bots keep 4,096 writes under way through rueidis, and five nodes allow them 1,280 a second.
+
+| Single runs of 24 s | Holds won a second | Refused | Unknown |
+|---|--:|--:|--:|
+| Late writes are charged | 440, 508 | 548, 503 | 11,912, 10,700 |
+| **They are not** | 740, 789, 798 | 7, 6, 78 | 5,570, 5,318, 5,975 |
+| Also a gateway paces pipelines from 512 writes under way, and not 2,048 | 802 | 65 | 5,745 |
+| Or a connection is held for 100 ms at most, and not 700 | 794 | 23 | 4,520 |
+
+The last two were not kept. The bots wait 4 to 5 s in their own queue, and give up at 5 s, which explains at least some of the unknown outcomes.

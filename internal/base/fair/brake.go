@@ -106,6 +106,14 @@ func (w Writes) Refused() {
 	}
 }
 
+// Lapsed comes before End for a write whose deadline had passed, so that it never started. It is not paid for. Otherwise a flood's
+// backlog would be turned down no faster than it could have been run, and its sender would not hear in time that nothing had happened.
+func (w Writes) Lapsed() {
+	if w.of != nil {
+		w.of.lapsed.Add(1)
+	}
+}
+
 // Committed is told how long a write took. It may be called on any goroutine.
 func (b *Brake) Committed(took time.Duration) {
 	// A race only leaves a slightly slower one.
@@ -202,7 +210,7 @@ func (b *Brake) settle(w *writer, owed int) (short time.Duration, flooding float
 		w.held, w.slowed = true, true
 		return times(-w.credit/rate, time.Second) + 1, b.flooding
 	}
-	w.credit -= float64(owed)
+	w.credit -= float64(int64(owed) - w.lapsed.Swap(0))
 	return 0, b.flooding
 }
 

@@ -308,6 +308,28 @@ func TestRequestsAcrossSlotsMakeAFloodButHoldNoPipelineBack(t *testing.T) {
 	})
 }
 
+func TestAFloodPaysNothingForWritesThatWereTooLateToStart(t *testing.T) {
+	inModel(t, func(t *testing.T, n *model) {
+		n.busySale()
+		loader := n.flood(annsNeighbour)
+		time.Sleep(time.Second)
+		loader.closed.Store(false)
+		time.Sleep(4 * time.Second) // Its backlog ends, and it is not forgiven yet.
+		m, began := n.rota.Join(annsNeighbour), time.Now()
+		for range 100 {
+			writes := n.Begin(m, 64)
+			for range 64 {
+				writes.Lapsed()
+				writes.End()
+			}
+			n.Hold(n.ctx, m)
+		}
+		if took := time.Since(began); n.Slowed() != 1 || took > time.Second/2 {
+			t.Errorf("%d clients are slowed, and a backlog took %v to turn down", n.Slowed(), took)
+		}
+	})
+}
+
 func TestAFloodThatHasStoppedIsForgotten(t *testing.T) {
 	inModel(t, func(t *testing.T, n *model) {
 		n.sell(ann, 1000, 0)

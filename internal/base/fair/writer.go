@@ -15,6 +15,8 @@ type writer struct {
 	user *share
 	// reads and refusals are since the last review, and inSpans is a part of underWay. Beyond mostUnderWay, the client's writes would take too long.
 	underWay, inSpans, reads, refusals, mostUnderWay atomic.Int64
+	// lapsed counts the writes whose credit has yet to be given back.
+	lapsed atomic.Int64
 	// gate is held by the one connection that waits for credit. The others wait for the gate, in order.
 	gate chan struct{}
 

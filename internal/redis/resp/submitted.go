@@ -71,6 +71,8 @@ func (s *submitted) init() {
 		}
 		if s.isOverQuota() {
 			s.underWay.Refused()
+		} else if outcome == kv.Late {
+			s.underWay.Lapsed()
 		}
 		s.underWay.End()
 		s.underWay = fair.Writes{}

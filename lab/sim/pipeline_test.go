@@ -150,7 +150,7 @@ func (o *pipedOrder) args() (args command.Args) {
 }
 
 func (o *pipedOrder) join() {
-	o.place.Wake = o.resume
+	o.place.Wake, o.sent = o.resume, o.now
 	call := callOf(o.args())
 	if _, err := call.Slot(); err != nil {
 		o.request, _, _ = basket.ParseAny(call.Args)
@@ -177,6 +177,7 @@ func (o *pipedOrder) resume() {
 	default:
 		request, several, _ := basket.ParseAny(o.args())
 		request.Stepwise, request.Behind, o.verdict = o.request.Stepwise, o.place.Behind(), admission.Send
+		request.Waited = o.now - o.sent
 		o.caller.conduct(request, several, o, timeout, o.ended)
 		o.after(o.slowAfter(), o.HeldUp)
 	}

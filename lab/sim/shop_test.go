@@ -100,7 +100,7 @@ func (s *shop) order(n, show int) {
 }
 
 func (s *shop) send(line string, then func(*pipedOrder)) {
-	o := &pipedOrder{pipeline: s.pipeline, words: strings.Fields(line), sent: s.now, then: then}
+	o := &pipedOrder{pipeline: s.pipeline, words: strings.Fields(line), then: then}
 	s.orders = append(s.orders, o)
 	o.join()
 }

@@ -84,3 +84,22 @@ func TestACrowdAtASoldOutPoolSeldomAsksAgain(t *testing.T) {
 		s.require(steps < 32*crowd, "an order takes %d steps", steps/crowd)
 	})
 }
+
+func TestATakeGetsTheUnitOfAHoldThatWasDueWhenItsRequestCame(t *testing.T) {
+	t.Parallel()
+	for waited, wins := range map[time.Duration]bool{0: true, 90 * ms: true, 200 * ms: false} {
+		onPatientStage(t, func(s *story) {
+			s.exchange("POOL.SET {b}pool 1")
+			s.exchange("POOL.TAKE {b}pool {b}old 1 PX 1000")
+			s.pass(1100 * ms)
+			request, several, _ := basket.ParseAny(wordsOf("CAS.DO {a}r TAKE {b}pool {b}new 1"))
+			request.Waited = waited
+			c := &caller{w: s.world}
+			c.conduct(request, several, nil, gatewaysPatience, func(reply any, err error) {
+				s.require(err == nil && wins == (reply.([]any)[0] == int64(1)), "a take that has waited for %v gets %v, %v", waited, reply, err)
+			})
+			s.await("it is answered", func() bool { return c.underWay == 0 })
+			s.pass(ms)
+		})
+	}
+}

@@ -283,7 +283,7 @@ func (c *Coordinator) poll(s Step) {
 	}
 	// A prepare that is never sent leaves its place as it was.
 	p.queued, c.askedAt, s.Bytes = queuing == Stay || p.queued && s.Writes, c.now+s.After, p.bytes
-	b := Ballot{Part: c.nameOf(s.part), Terms: c.request.Terms, Age: c.askedAt, Queuing: queuing, Rank: c.rank}
+	b := Ballot{Part: c.nameOf(s.part), Terms: c.request.Terms, Age: c.askedAt, Waited: c.request.Waited, Queuing: queuing, Rank: c.rank}
 	if s.Waits {
 		b.Wait = c.nextWait()
 	}

@@ -139,19 +139,22 @@ type Ballot struct {
 	RequestKey []byte
 	// Wait is for how long the leader may keep a step that Waits.
 	Wait time.Duration
+	// Waited is the Request's.
+	Waited time.Duration
 }
 
 // Append encodes b.
 func (b *Ballot) Append(to []byte) []byte {
 	to = b.Terms.append(b.Part.Append(to))
 	to = appendNumbers(codec.AppendUint(codec.AppendUint(codec.AppendInt(codec.AppendUint(to, b.Room), b.Age), b.Queuing), b.Rank), b.Slots)
-	return codec.AppendUint(codec.AppendBytes(codec.AppendUint(to, b.Credit), b.RequestKey), uint64(b.Wait))
+	to = codec.AppendUint(codec.AppendBytes(codec.AppendUint(to, b.Credit), b.RequestKey), uint64(b.Wait))
+	return codec.AppendUint(to, uint64(b.Waited))
 }
 
 // ReadBallot decodes what Ballot.Append wrote.
 func ReadBallot(r *codec.Reader) Ballot {
 	b := Ballot{ReadPart(r), readTerms(r), r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint(), readNumbers(r),
-		r.UintUpTo(MaxClauses * MaxReserve), r.Bytes(), time.Duration(r.UintUpTo(int(LongestWait)))}
+		r.UintUpTo(MaxClauses * MaxReserve), r.Bytes(), time.Duration(r.UintUpTo(int(LongestWait))), time.Duration(r.UintUpTo(math.MaxInt))}
 	r.Require(len(b.Slots) <= MaxSlots && !slices.ContainsFunc(b.Slots, func(s uint64) bool { return s >= slot.Count }))
 	return b
 }

@@ -136,6 +136,8 @@ type Request struct {
 	Stepwise bool
 	// Behind is how many of its sender's requests should be ahead of it, if they all come to wait together.
 	Behind uint64
+	// Waited is for how long its sender had had it when its Coordinator started.
+	Waited time.Duration
 }
 
 var (

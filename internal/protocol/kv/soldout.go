@@ -2,6 +2,7 @@ package kv
 
 import (
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
@@ -11,7 +12,7 @@ import (
 // a pool would never be surely empty, and those who get none would wait for ever. While takers wait, units therefore
 // come back in bursts, and all who are left over after one are refused together:
 //
-//   - A taker goes by the time at which it began to wait, and a change that shows no sums by the horizon. So claims end only when
+//   - A taker goes by the time at which its request began, and a change that shows no sums by the horizon. So claims end only when
 //     the turn comes of a taker for whom they are due, or somebody else looks.
 //   - The leader puts off the requests that would delete one of the pool's claims, until no taker waits or claims have ended anyway.
 //   - It puts off its sweeps too, unless a subscriber is to hear of a key that is due.
@@ -21,12 +22,20 @@ import (
 // HasTakers reports whether any request waits for the last units of a pool.
 func (q *Queue) HasTakers() bool { return q != nil && q.takers > 0 }
 
-// waitingSince returns when a step's request took its place, or else the present.
+// waitingSince returns when a step's request began or took its place, whichever is earlier, or else the present.
 func (tx *Txn) waitingSince() elapsed.Time {
+	began := tx.basis.Now.Elapsed - tx.age
 	if q := tx.basis.Queue; tx.isStep && !q.isEmpty() && q.places[tx.step.waiterID] != nil {
-		return q.places[tx.step.waiterID].since
+		return min(began, q.places[tx.step.waiterID].since)
 	}
-	return tx.basis.Now.Elapsed
+	return began
+}
+
+// Began is told how long ago the step's request did, by its sender's clock. The margin is for that clock's rate.
+func (t Turn) Began(ago time.Duration) {
+	const longest = time.Second
+	ago = min(max(ago, 0), longest)
+	t.age = elapsed.Time((ago - ago/100).Microseconds())
 }
 
 // noteFree is told of each claim that a run deletes.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -15,8 +16,10 @@ type queuing struct {
 	blocked bool
 	errand  errand
 	// isStep is set if the request spans slots, and step is then its order.
-	isStep   bool
-	step     order
+	isStep bool
+	step   order
+	// age is how long ago a step's request began, at least.
+	age      elapsed.Time
 	obstacle []byte
 	needs    []need
 	// awaits is for how long the step would rather be kept than answered.

@@ -24,7 +24,9 @@ type ballot struct {
 }
 
 func newBallot(tx *kv.Txn, p *basket.Ballot, clauses []basket.Clause) ballot {
-	return ballot{Turn: tx.TurnOf(p.Request(), p.Slot, p.Rank), queuing: p.Queuing, mayWait: p.Wait, clauses: clauses}
+	turn := tx.TurnOf(p.Request(), p.Slot, p.Rank)
+	turn.Began(p.Waited + p.Age)
+	return ballot{Turn: turn, queuing: p.Queuing, mayWait: p.Wait, clauses: clauses}
 }
 
 // Check votes as Prepare would, as far as that can be told without marking anything. It is Busy only for marks and locks, though.

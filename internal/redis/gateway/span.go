@@ -30,8 +30,8 @@ type span struct {
 	room  int
 	call  client.Call
 	place admission.Place
-	// answered is as in a line, and started is when the call was.
-	answered, started time.Time
+	// joined is when it was taken in, answered is as in a line, and started is when the call was.
+	joined, answered, started time.Time
 	// asking has an answer only while the call waits for a verdict. verdict is the last that it has had.
 	asking  plea
 	verdict admission.Verdict
@@ -44,7 +44,7 @@ const valueCopies = 4
 // Span implements resp.Upstream.
 func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket.Several) {
 	s := &span{caller: c, account: c.account, command: f, request: request, several: several, slots: f.Uses.Slots()}
-	s.room, s.answered = f.ReplyLimit/valueCopies, f.Arrived
+	s.room, s.joined, s.answered = f.ReplyLimit/valueCopies, time.Now(), f.Arrived
 	s.call.Done = func(*client.Call) { s.ended() }
 	s.place.Wake = s.resume
 	c.mu.Lock()
@@ -52,7 +52,7 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 		c.guardRear(slot)
 	}
 	c.sequence.JoinSpan(&s.place, request)
-	f.Place, f.Ticket = &s.place, c.enter(f.Uses, time.Now(), &f.TicketRoom)
+	f.Place, f.Ticket = &s.place, c.enter(f.Uses, s.joined, &f.TicketRoom)
 	s.ticket = f.Ticket
 	c.mu.Unlock()
 	c.detours.add(s, s.slots)
@@ -82,6 +82,7 @@ func (s *span) start() {
 	}
 	s.answered = later(s.answered, answered)
 	s.started, s.verdict, s.request.Behind = time.Now(), admission.Send, s.place.Behind()
+	s.request.Waited = s.started.Sub(s.joined)
 	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
 	s.call.Timeout = deadline.Sub(s.started)
 	switch {

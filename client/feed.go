@@ -75,8 +75,11 @@ func (g Group) Move(ctx context.Context, to Start) error {
 	return feedError(g.Shared().Move(ctx, bool(to)))
 }
 
-// Destroy deletes the group.
-func (g Group) Destroy(ctx context.Context) error { return feedError(g.Shared().Destroy(ctx)) }
+// Destroy deletes the group, if it exists.
+func (g Group) Destroy(ctx context.Context) error {
+	_, err := g.Shared().Destroy(ctx)
+	return feedError(err)
+}
 
 // Consumer is one reader in a group.
 type Consumer struct {

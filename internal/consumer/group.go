@@ -133,16 +133,16 @@ func (g *Group) place(ctx context.Context, verb feed.Verb, life feed.Life, fromO
 	return err
 }
 
-// Destroy deletes the group.
-func (g *Group) Destroy(ctx context.Context) error {
+// Destroy deletes the group, if it exists.
+func (g *Group) Destroy(ctx context.Context) (existed bool, _ error) {
 	life, err := g.life(ctx)
-	if err == nil {
-		// A repeated copy finds the group gone.
-		if _, err = g.order(ctx, feed.Order{Verb: feed.Destroy, Life: life}); err == feed.NoGroup {
-			return nil
-		}
+	if existed = err == nil; existed {
+		_, err = g.order(ctx, feed.Order{Verb: feed.Destroy, Life: life})
 	}
-	return err
+	if err == feed.NoGroup {
+		err = nil // So a repeated copy of the order succeeds too.
+	}
+	return existed, err
 }
 
 // Acknowledge ends the pending entries that have some ids, and returns those ids. After a failover, some may be missing.

@@ -145,7 +145,7 @@ type Result struct {
 // Fault is why an order was not carried out. Its text is that of a Redis error.
 type Fault uint8
 
-// The faults. A reader finds Trimmed by itself, and Outdated only makes it look again.
+// The faults. A reader finds Trimmed and HasPending by itself, and Outdated only makes it look again.
 const (
 	NoFeed Fault = iota + 1
 	NoGroup
@@ -156,6 +156,7 @@ const (
 	NotOwner
 	Lost
 	Trimmed
+	HasPending
 	Outdated
 )
 
@@ -171,6 +172,7 @@ var faults = [...]string{
 	NotOwner:    "NOPERM these credentials are read-only, and the group is another user's",
 	Lost:        "FEEDGAP the cluster has lost data or been restored, and entries that this group has not read may have gone" + remedy,
 	Trimmed:     "FEEDGAP the feed has trimmed entries that this group has not acknowledged" + remedy,
+	HasPending:  "ERR the consumer has pending entries, which would be lost; give them to another with XAUTOCLAIM first",
 	Outdated:    "ERR the feed or the group was replaced meanwhile; send the command again",
 }
 

@@ -11,14 +11,14 @@ import (
 )
 
 // UseGroup implements resp.Upstream.
-func (c *caller) UseGroup(ctx context.Context, feedName, name string, use func(context.Context, *consumer.Group) error) *wire.Error {
+func (c *caller) UseGroup(ctx context.Context, feedName, name string, use func(*consumer.Group) error) *wire.Error {
 	dialling, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	cluster, refusal := c.cluster(dialling)
 	if refusal != nil {
 		return refusal
 	}
-	err := use(ctx, cluster.Group(feedName, name).Shared())
+	err := use(cluster.Group(feedName, name).Shared())
 	fault, isFault := errors.AsType[feed.Fault](err)
 	switch {
 	case err == nil:

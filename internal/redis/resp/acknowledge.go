@@ -21,25 +21,27 @@ type acknowledgements struct {
 
 // xack serves XACK key group id [id ...].
 func (g *forwarder) xack(args command.Args) *wire.Error {
-	if len(g.acks.counts) == 0 {
-		ids, err := parseIDs(args[3:])
-		if err != nil {
-			return err
-		}
-		commands := append([][]feed.ID{ids}, g.acks.following(g.conn.parsed)...)
-		var ended []feed.ID
-		err = g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
-			ended, err = group.Acknowledge(ctx, slices.Concat(commands...))
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		g.acks.counts = countEach(commands, ended)
+	if len(g.acks.counts) > 0 {
+		g.acks.writeNext(g.conn.out)
+		return nil
 	}
-	g.conn.out.Int(int64(g.acks.counts[0]))
-	g.acks.counts = g.acks.counts[1:]
-	return nil
+	ids, err := parseIDs(args[3:])
+	if err != nil {
+		return err
+	}
+	commands := append([][]feed.ID{ids}, g.acks.following(g.conn.parsed)...)
+	return g.withGroup(args[1], args[2:3], func(ctx context.Context, group *consumer.Group) (func(*wire.Output), error) {
+		ended, err := group.Acknowledge(ctx, slices.Concat(commands...))
+		if err == nil {
+			g.acks.counts = countEach(commands, ended)
+		}
+		return g.acks.writeNext, err
+	})
+}
+
+func (a *acknowledgements) writeNext(out *wire.Output) {
+	out.Int(int64(a.counts[0]))
+	a.counts = a.counts[1:]
 }
 
 // following returns the ids of each XACK of the same group that comes straight after one.

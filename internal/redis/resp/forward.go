@@ -73,7 +73,7 @@ type Upstream interface {
 	// Wait returns the keys' values and versions as soon as one differs, or nil if none does at the end.
 	Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]table.Entry, *wire.Error)
 	// UseGroup calls use with a group of a feed, and words its error.
-	UseGroup(ctx context.Context, feed, name string, use func(context.Context, *consumer.Group) error) *wire.Error
+	UseGroup(ctx context.Context, feed, name string, use func(*consumer.Group) error) *wire.Error
 	// Close is called when the connection ends.
 	Close()
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -24,31 +25,47 @@ var (
 	errStreamID    = wire.Errorf(wire.Err, "Invalid stream ID specified as stream command argument")
 	errStreamStart = wire.Errorf(wire.Err, "a group starts at 0, which is the oldest entries that are kept, or at $, which is after the newest")
 	errOneStream   = wire.Errorf(wire.Err, "XREADGROUP takes one stream and one id after STREAMS; one feed may have several prefixes")
-	errHasPending  = wire.Errorf(wire.Err, "the consumer has pending entries, which would be lost; give them to another with XAUTOCLAIM first")
+	errUndelivered = wire.Errorf(wire.Timeout, "memory is short, so any entries are pending and have not been sent; read them with the id 0, and a smaller COUNT")
 )
 
-// withGroup runs a command on the group that a stream's key and a name stand for. Use may wait, and so must write no reply.
-func (g *forwarder) withGroup(key, name []byte, use func(context.Context, *consumer.Group) error) *wire.Error {
+// A groupCommand is the part of one that needs the cluster. It may wait, and so only returns how to write its reply.
+type groupCommand func(context.Context, *consumer.Group) (reply func(*wire.Output), _ error)
+
+// withGroup runs a command on the group that a stream's key and a name stand for. It checks the names of any consumers too.
+func (g *forwarder) withGroup(key []byte, names command.Args, run groupCommand) *wire.Error {
 	c := g.conn
 	feedName, isFeed := bytes.CutPrefix(key, []byte(feed.KeyPrefix))
-	switch {
-	case !isFeed || !feed.IsName(string(feedName)):
+	if !isFeed || !feed.IsName(string(feedName)) {
 		return errNotFeed
-	case !isGroupName(name):
+	}
+	if slices.ContainsFunc(names, func(name []byte) bool { return len(name) == 0 || len(name) > feed.MaxName || !utf8.Valid(name) }) {
 		return errFeedName
 	}
 	c.settle()
 	ctx, stop := whileConnected(c.server.life, &c.budget, &c.sender)
 	defer stop()
+	var reply func(*wire.Output)
 	c.budget.member.Stop()
-	err := g.upstream.UseGroup(ctx, string(feedName), string(name), use)
+	err := g.upstream.UseGroup(ctx, string(feedName), string(names[0]), func(group *consumer.Group) (err error) {
+		reply, err = run(ctx, group)
+		return err
+	})
 	c.budget.member.Start()
 	c.breakBatch()
 	c.replyFirst = true
-	if err != nil && err.Code != wire.Timeout && ctx.Err() != nil {
+	switch {
+	case err != nil && err.Code != wire.Timeout && ctx.Err() != nil:
 		return errWaitEnded
+	case err != nil:
+		return err
 	}
-	return err
+	start := c.out.Mark()
+	reply(c.out)
+	if copied, shared := c.out.Since(start); !c.budget.cover(&c.replyLoan, copied+shared) {
+		c.out.Rewind(start)
+		return errUndelivered
+	}
+	return nil
 }
 
 // streamKey returns that of a command on a feed, for cluster clients. It is no key to the rest of the server.
@@ -62,69 +79,45 @@ func streamKey(name string, args command.Args) []byte {
 	return args[1]
 }
 
-func isGroupName(name []byte) bool {
-	return len(name) > 0 && len(name) <= feed.MaxName && utf8.Valid(name)
-}
-
-// xgroup serves XGROUP CREATE, SETID, DESTROY, CREATECONSUMER and DELCONSUMER.
+// xgroup serves XGROUP. MKSTREAM makes no feed, and a consumer is only a name on its pending entries.
 func (g *forwarder) xgroup(args command.Args) *wire.Error {
 	var word wire.Word
 	switch sub := string(word.Lower(args[1])); {
-	case (sub == "create" || sub == "setid") && len(args) >= 5:
-		return g.placeGroup(args, sub == "create")
-	case sub == "destroy" && len(args) == 4:
-		existed := true
-		err := g.withGroup(args[2], args[3], func(ctx context.Context, group *consumer.Group) error {
-			if err := group.Destroy(ctx); err != feed.NoGroup {
-				return err
+	case (sub == "create" || sub == "setid") && len(args) == 5, sub == "create" && len(args) == 6 && wire.Is(args[5], "mkstream"):
+		id, fromOldest := feed.ParseID(string(args[4]), 0)
+		if id != (feed.ID{}) || !fromOldest && string(args[4]) != "$" {
+			return errStreamStart
+		}
+		return g.withGroup(args[2], args[3:4], func(ctx context.Context, group *consumer.Group) (func(*wire.Output), error) {
+			if sub == "create" {
+				return (*wire.Output).OK, group.Create(ctx, fromOldest)
 			}
-			existed = false
-			return nil
+			return (*wire.Output).OK, group.Move(ctx, fromOldest)
 		})
-		if err == nil {
-			g.conn.out.Flag(existed)
-		}
-		return err
+	case sub == "destroy" && len(args) == 4:
+		return g.withGroup(args[2], args[3:], func(ctx context.Context, group *consumer.Group) (func(*wire.Output), error) {
+			existed, err := group.Destroy(ctx)
+			return func(out *wire.Output) { out.Flag(existed) }, err
+		})
 	case (sub == "createconsumer" || sub == "delconsumer") && len(args) == 5:
-		// A consumer is only a name on its pending entries.
-		var pending []feed.Pending
-		err := g.withGroup(args[2], args[3], func(ctx context.Context, group *consumer.Group) (err error) {
-			pending, _, err = group.Pending(ctx, feed.Selection{To: feed.LastID, Count: 1, Holder: string(args[4])})
-			return err
+		return g.withGroup(args[2], args[3:], func(ctx context.Context, group *consumer.Group) (func(*wire.Output), error) {
+			pending, _, err := group.Pending(ctx, feed.Selection{To: feed.LastID, Count: 1, Holder: string(args[4])})
+			if sub == "delconsumer" && len(pending) > 0 {
+				return nil, feed.HasPending
+			}
+			return func(out *wire.Output) { out.Flag(sub == "createconsumer" && len(pending) == 0) }, err
 		})
-		if err == nil && sub == "delconsumer" && len(pending) > 0 {
-			return errHasPending
-		} else if err == nil {
-			g.conn.out.Flag(sub == "createconsumer" && len(pending) == 0)
-		}
-		return err
 	}
 	return errSubcommand(args)
-}
-
-// placeGroup serves XGROUP CREATE key group id [MKSTREAM] and XGROUP SETID key group id. MKSTREAM makes no feed.
-func (g *forwarder) placeGroup(args command.Args, creates bool) *wire.Error {
-	if len(args) > 6 || len(args) == 6 && (!creates || !wire.Is(args[5], "mkstream")) {
-		return command.ErrSyntax
-	}
-	id, fromOldest := feed.ParseID(string(args[4]), 0)
-	if id != (feed.ID{}) || !fromOldest && string(args[4]) != "$" {
-		return errStreamStart
-	}
-	err := g.withGroup(args[2], args[3], func(ctx context.Context, group *consumer.Group) error {
-		if creates {
-			return group.Create(ctx, fromOldest)
-		}
-		return group.Move(ctx, fromOldest)
-	})
-	return confirm(g.conn.out, err)
 }
 
 // groupRead is the arguments of XREADGROUP.
 type groupRead struct {
 	consumer.Request
-	group, key, id []byte
-	noAck          bool
+	// names has the group's and the consumer's.
+	names   command.Args
+	key, id []byte
+	noAck   bool
 }
 
 func parseGroupRead(args command.Args) (r groupRead, err *wire.Error) {
@@ -134,7 +127,7 @@ func parseGroupRead(args command.Args) (r groupRead, err *wire.Error) {
 		case wire.Is(args[0], "noack"):
 			r.noAck = true
 		case wire.Is(args[0], "group") && len(args) > 2:
-			r.group, r.Consumer, args = args[1], string(args[2]), args[2:]
+			r.names, r.Consumer, args = args[1:3], string(args[2]), args[2:]
 		case wire.Is(args[0], "count") && len(args) > 1:
 			if r.Count, err = parseCount(args[1]); r.Count == 0 {
 				r.Count = feed.MaxCount
@@ -154,7 +147,7 @@ func parseGroupRead(args command.Args) (r groupRead, err *wire.Error) {
 		return r, err
 	case len(args) != 3:
 		return r, errOneStream
-	case !isGroupName([]byte(r.Consumer)):
+	case r.names == nil:
 		return r, errFeedName
 	}
 	r.key, r.id = args[1], args[2]
@@ -175,43 +168,37 @@ func (g *forwarder) xreadgroup(args command.Args) *wire.Error {
 			return err
 		}
 	}
-	var entries []*feed.Entry
-	err = g.withGroup(r.key, r.group, func(ctx context.Context, group *consumer.Group) (err error) {
+	return g.withGroup(r.key, r.names, func(ctx context.Context, group *consumer.Group) (_ func(*wire.Output), err error) {
+		var entries []*feed.Entry
 		// With NOACK, entries are pending only if an earlier command has failed. Its consumer would never ask for those.
 		if !wantsNew || r.noAck {
 			entries, _, err = group.Claim(ctx, r.Consumer, own)
 		}
 		if wantsNew && err == nil && len(entries) == 0 {
-			entries, err = group.Read(ctx, r.Request)
+			if entries, err = group.Read(ctx, r.Request); len(entries) == 0 {
+				return (*wire.Output).NullArray, err
+			}
 		}
 		if wantsNew && err == nil && r.noAck {
 			_, err = group.Acknowledge(ctx, consumer.IDs(entries))
 		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if wantsNew && len(entries) == 0 {
-		c.out.NullArray()
-		return nil
-	}
-	return c.writeDelivered(func(out *wire.Output) {
-		if c.resp3 {
-			out.Map(1)
-		} else {
-			out.Array(1)
-			out.Array(2)
-		}
-		out.Bulk(r.key)
-		writeFeedEntries(out, entries)
+		return func(out *wire.Output) {
+			if c.resp3 {
+				out.Map(1)
+			} else {
+				out.Array(1)
+				out.Array(2)
+			}
+			out.Bulk(r.key)
+			writeFeedEntries(out, entries, false)
+		}, err
 	})
 }
 
 // xpending serves XPENDING key group [[IDLE ms] start end count [consumer]].
 func (g *forwarder) xpending(args command.Args) *wire.Error {
 	if len(args) == 3 {
-		return g.sumPending(args)
+		return g.withGroup(args[1], args[2:], sumPending)
 	}
 	var s feed.Selection
 	var errs [4]*wire.Error
@@ -230,51 +217,33 @@ func (g *forwarder) xpending(args command.Args) *wire.Error {
 	if err := cmp.Or(errs[:]...); err != nil {
 		return err
 	}
-	var pending []feed.Pending
-	var now int64
-	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
-		pending, now, err = group.Pending(ctx, s)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return g.conn.writeCovered(func(out *wire.Output) {
-		out.Array(len(pending))
-		for _, p := range pending {
-			writeArray(out, p.ID.String(), p.Consumer, int(max(now-p.At, 0)/1000), int(p.Times))
-		}
+	return g.withGroup(args[1], args[2:3], func(ctx context.Context, group *consumer.Group) (func(*wire.Output), error) {
+		pending, now, err := group.Pending(ctx, s)
+		return func(out *wire.Output) {
+			out.Array(len(pending))
+			for _, p := range pending {
+				writeArray(out, p.ID.String(), p.Consumer, int(max(now-p.At, 0)/1000), int(p.Times))
+			}
+		}, err
 	})
 }
 
-func (g *forwarder) sumPending(args command.Args) *wire.Error {
-	var holders []feed.Holder
-	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
-		holders, err = group.Holders(ctx)
-		return err
-	})
-	if err != nil {
-		return err
-	}
+func sumPending(ctx context.Context, group *consumer.Group) (func(*wire.Output), error) {
+	holders, err := group.Holders(ctx)
 	var all feed.Holder
 	for _, h := range holders {
 		all.Add(h.Count, h.First, h.Last)
 	}
-	return g.conn.writeCovered(func(out *wire.Output) {
-		out.Array(4)
-		if out.Int(int64(all.Count)); all.Count == 0 {
-			out.Null()
-			out.Null()
-			out.NullArray()
+	return func(out *wire.Output) {
+		if all.Count == 0 {
+			writeArray(out, 0, out.Null, out.Null, out.NullArray)
 			return
 		}
-		out.Text(all.First.String())
-		out.Text(all.Last.String())
-		out.Array(len(holders))
+		writeArray(out, all.Count, all.First.String(), all.Last.String(), func() { out.Array(len(holders)) })
 		for _, h := range holders {
 			writeArray(out, h.Consumer, strconv.Itoa(h.Count))
 		}
-	})
+	}, err
 }
 
 // xautoclaim serves XAUTOCLAIM key group consumer min-idle start [COUNT n] [JUSTID].
@@ -295,28 +264,18 @@ func (g *forwarder) xautoclaim(args command.Args) *wire.Error {
 			return command.ErrSyntax
 		}
 	}
-	switch err := cmp.Or(errs[:]...); {
-	case err != nil:
+	if err := cmp.Or(errs[:]...); err != nil {
 		return err
-	case s.Count == 0:
+	}
+	if s.Count == 0 {
 		return wire.Errorf(wire.Err, "COUNT must be > 0")
-	case !isGroupName(args[3]):
-		return errFeedName
 	}
-	var entries []*feed.Entry
-	var rest feed.ID
-	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
-		entries, rest, err = group.Claim(ctx, string(args[3]), s)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return g.conn.writeDelivered(func(out *wire.Output) {
-		out.Array(3)
-		out.Text(rest.String())
-		writeClaimed(out, entries, justIDs)
-		out.Array(0) // An entry that has been trimmed is an error, and never dropped.
+	return g.withGroup(args[1], args[2:4], func(ctx context.Context, group *consumer.Group) (func(*wire.Output), error) {
+		entries, rest, err := group.Claim(ctx, string(args[3]), s)
+		// The last list is always empty, since an entry that has been trimmed is an error.
+		return func(out *wire.Output) {
+			writeArray(out, rest.String(), func() { writeFeedEntries(out, entries, justIDs) }, []string{})
+		}, err
 	})
 }
 
@@ -331,29 +290,10 @@ func (g *forwarder) xclaim(args command.Args) *wire.Error {
 	if err := cmp.Or(timeErr, idErr); err != nil {
 		return err
 	}
-	if !isGroupName(args[3]) {
-		return errFeedName
-	}
-	var entries []*feed.Entry
-	err := g.withGroup(args[1], args[2], func(ctx context.Context, group *consumer.Group) (err error) {
-		entries, _, err = group.Claim(ctx, string(args[3]), feed.Selection{To: feed.LastID, Count: len(ids), MinIdle: minIdle}, ids...)
-		return err
+	return g.withGroup(args[1], args[2:4], func(ctx context.Context, group *consumer.Group) (func(*wire.Output), error) {
+		entries, _, err := group.Claim(ctx, string(args[3]), feed.Selection{To: feed.LastID, Count: len(ids), MinIdle: minIdle}, ids...)
+		return func(out *wire.Output) { writeFeedEntries(out, entries, justIDs) }, err
 	})
-	if err != nil {
-		return err
-	}
-	return g.conn.writeDelivered(func(out *wire.Output) { writeClaimed(out, entries, justIDs) })
-}
-
-func writeClaimed(out *wire.Output, entries []*feed.Entry, justIDs bool) {
-	if !justIDs {
-		writeFeedEntries(out, entries)
-		return
-	}
-	out.Array(len(entries))
-	for i := range entries {
-		out.Text(entries[i].ID.String())
-	}
 }
 
 func parseIDs(args command.Args) ([]feed.ID, *wire.Error) {
@@ -409,7 +349,7 @@ func parseBound(arg []byte, inwards int) (feed.ID, *wire.Error) {
 	return id, nil
 }
 
-func writeFeedEntries(out *wire.Output, entries []*feed.Entry) {
+func writeFeedEntries(out *wire.Output, entries []*feed.Entry, justIDs bool) {
 	var room [48]byte
 	number := func(name string, n uint64) {
 		out.Text(name)
@@ -417,6 +357,10 @@ func writeFeedEntries(out *wire.Output, entries []*feed.Entry) {
 	}
 	out.Array(len(entries))
 	for _, e := range entries {
+		if justIDs {
+			out.Text(e.ID.String())
+			continue
+		}
 		out.Array(2)
 		out.Bulk(e.ID.AppendText(room[:0]))
 		out.Array(14)
@@ -432,25 +376,4 @@ func writeFeedEntries(out *wire.Output, entries []*feed.Entry) {
 		out.Text("cause")
 		out.Text(e.Cause.String())
 	}
-}
-
-var errUndelivered = wire.Errorf(wire.Timeout, "memory is short, so the entries are pending and have not been sent; read them with the id 0, and a smaller COUNT")
-
-// writeDelivered is writeCovered for entries that have been made pending.
-func (c *conn) writeDelivered(write func(*wire.Output)) *wire.Error {
-	if c.writeCovered(write) != nil {
-		return errUndelivered
-	}
-	return nil
-}
-
-// writeCovered writes a reply, if there is memory for it.
-func (c *conn) writeCovered(write func(*wire.Output)) *wire.Error {
-	start := c.out.Mark()
-	write(c.out)
-	if copied, shared := c.out.Since(start); !c.budget.cover(&c.replyLoan, copied+shared) {
-		c.out.Rewind(start)
-		return errNoBuffer
-	}
-	return nil
 }

@@ -6,6 +6,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | Release 0.5.0 | |
 |---|---|
 | [limits-and-bugs](limits-and-bugs.md) | which known issues became assumptions, and why; what an independent review sent back |
+| [feeds](feeds.md) | entries as hidden keys; trimming by age across a node; where a group lives; two flaws of order that the simulator found |
 | [one-door](one-door.md) | why nodes serve only gateways and Go clients that name the cluster; the greeting; idle callers |
 | [cluster-clients-at-a-gateway](cluster-clients-at-a-gateway.md) | ten libraries through 60 restarts; why two cluster clients get no map |
 | [phpredis-and-errors](phpredis-and-errors.md) | a refused read that gave `false`; a failed `EXEC` that hung |

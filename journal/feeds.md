@@ -1,0 +1,96 @@
+# A feed that can be replayed
+
+## The problem
+
+A hold that came and went while an auditor restarted left no trace, and in an earlier trial 497 of 1,000 resales came through the outbox before their release. The protocol has no log, and a watch skips states. The aims were a cost under 15% of the peak of orders and 10% of their p99, a reader under 100 ms behind, and a catch-up of 500,000 entries a second.
+
+Only the chosen design was built. The other options below were rejected on paper, and their figures are estimates.
+
+## Where an entry comes from
+
+| Option | Verdict |
+|---|---|
+| Each command adds its entry to its transaction. | Sweeps, applies, renewals and restores are not commands, and a new command could forget. |
+| Store what subscribers are sent. | That needs positions, and holds writes back behind marks, so an entry would not be in the write of its change. Order between keys was not asked for. |
+| **The leader compares each change with the table, just before it applies a write.** | One call, in the one function through which all writes pass. A cluster without feeds pays one comparison with zero, and a prepare carries its request's key. |
+
+The comparison is of keys as clients see them, so marks, guards and pools' sums need no rule. Two things cannot be read from the changes.
+
+- **A mark that is replaced by nothing.** That is an applied delete, a released hold that has ended, or an applied hold that has ended. So `Settle` notes the parts that it applies.
+- **The request's key,** which only a basket's home knew. A prepare now brings it, and the part keeps it if the ensemble has a feed. Elsewhere it is the one saved reply in the write.
+
+`expired` is recorded when a key that has ended leaves the table, and not when the horizon passes it. One advance can end a million keys, and finding them under the lock is what the horizon exists to avoid. The price is the sweep's delay of up to 1.5 s. Sweeping promptly, as a watched ensemble does, would make nearly a write of each saved reply that ends.
+
+Leaders go by a catalog in their own table, and not by the metadata. Otherwise a node that had missed some gossip would win an election and record nothing, silently.
+
+## Room
+
+The first idea was an equal share for each ensemble, trimmed in the write. With 4 GiB and 4,096 ensembles that is about 10,000 entries, or two seconds of a hot pool, in a feed that is all but empty. Sharing what others leave unused fails too, since a feed is full in its steady state.
+
+So trimming goes by age across a node, which also took it out of the write's path. `--max-memory` is for each node, since that is what must be reserved, and a total would change its meaning at every rebalance. A node knows only each shelf's size and its two ends in time. It assumes an even pace to find the cutoff, and bounds each trim by both that time and the bytes expected. A wrong guess then trims too little, and the next survey corrects it.
+
+The first version trimmed an eighth at full speed, which is three million deletes for 4 GiB. It is now at most 32 MiB, and is spaced out. Under 80,000 plain writes a second, a feed of 64 MB was seen at 63 at most, and one of 8 MB at 12.9.
+
+## Groups
+
+| Option | Writes | Verdict |
+|---|---|---|
+| A position beside each ensemble's entries | Two for each ensemble in a reply, which in a sale is nearly two for each entry | It would double the cluster's writes. |
+| The same, in the leaders' memory, saved now and then | Almost none | A new leader would give a key to a second consumer while the first still had it, and would repeat what was acknowledged. |
+| All 4,096 positions in one value | Two for each reply | Each `XACK` of one entry would write over 12 kB. |
+| **One ensemble keeps a hidden key for each position.** | Two for each reply | Chosen. While that ensemble is down, nobody reads. |
+
+A reader fetches first and offers afterwards. The other way round, a leader that failed would leave entries pending that nobody had seen.
+
+Order could have been kept by giving each ensemble to one consumer at a time. But programs leave a failed entry pending for later, and that would stop its whole ensemble. Four bytes of hash for each pending entry stop it only when the same key comes again. The rule ignores consumers' names: libraries repeat a command on a new connection without telling, so a consumer may never have seen what is pending for it.
+
+An id is the time, and then the entry's number with its ensemble. Ids therefore rise for each key, and not across a feed. A single order would need one ensemble to number every entry.
+
+## What the simulator found
+
+- **A claim could pass an earlier entry that was pending for the same consumer,** whose reply had been lost. I had thought that safe.
+- **An order that was sent again returned its entries,** although another consumer had meanwhile claimed an earlier one of the same key. Mending the first left the same seeds failing, which is how this one showed.
+- **One entry was dated 1.3 years ahead,** by the system clock of a leader that did not know the time. Times never fall, so the ensemble's later entries would all have had that date, and never been trimmed for their age. No check caught that: it stood in the report on a planted bug. Such a leader now counts on from the last entry by the elapsed clock.
+
+## Costs, one change at a time
+
+These are shares of a profile of five nodes and a gateway on three cores, at 500 orders a second with one consumer.
+
+| Work | At first | Now | The change |
+|---|--:|--:|---|
+| Answering the reader's questions, 40 times a second | 10.5% | 1.1% | An array of each ensemble's next number, in place of a lock and a lookup in each table |
+| Surveying the shelves | 3.8% | 0.5% | Every two seconds, unless a feed may be too large |
+| The group's orders | 1.6% | 1.2% | None |
+| Recording, at the leader | 0.8% | 0.8% | None |
+
+I had expected recording to be the cost, and had put a look at 4,096 idle ensembles at 2 ms. It took about 5, nearly all in cache misses. The array says nothing of leases, so a reader asks the slow way once before it answers null.
+
+A catch-up first took 2.4 µs an entry at the home, which ran each order twice and sorted it under the lock. It now takes about 0.8. Half of the first figures' time was the tests' own watch on views, so they are not comparable with these, which are single runs on four cores that all seven processes share:
+
+| Reader | Entries in a reply | Entries a second |
+|---|--:|--:|
+| Go client | 1,000 | 188,000 |
+| Go client | 10,000 | 365,000 |
+| rueidis | 1,000 | 111,000 |
+| rueidis | 10,000 | 152,000 |
+| rueidis, four consumers | 5,000 | 352,000 |
+
+One consumer fetches, offers, handles and acknowledges in turn. rueidis takes more time to parse a reply than the gateway does to make it.
+
+Whole orders, from rueidis with five nodes on 16 cores, without a feed and with one of the seats, in turn. The host was busy in the first two pairs.
+
+| | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| 3,000 offered: hold p99, ms | 21.3, 33.9 | 28.1, 30.9 | 24.1, 25.4 |
+| 3,000 offered: CPU for a request, µs | 2,229, 2,180 | 2,095, 2,366 | 2,271, 2,365 |
+| 12,000 offered: won a second | 4,520, 4,989 | 5,289, 5,284 | 5,640, 6,057 |
+| 12,000 offered: CPU for a request, µs | 1,125, 1,285 | 1,178, 1,278 | 1,155, 1,084 |
+| Age of the entries, p99 at the two rates, ms | 55, 84 | 53, 83 | 58, 70 |
+
+Plain writes of one key cost more, since each becomes three changes: 110,000 a second fell to 88,000 on four cores, and to 80,000 while trimming. Saving the shelf only now and then would spare one of the three, but every reader of it would have to walk the pages.
+
+## What was left out
+
+- **Backups have no entries.** A restore may have other ensembles, and undoes what readers have seen, so every reader must start its copy again whatever is kept. A backup has the feeds' terms, and a restored feed gives each new group an error first, since programs create their groups at every start.
+- **The box office keeps its outbox.** A feed would spare it one delete. But a feed trims and is not in backups, and a sale that never reaches the database is what that example must not have.
+- **A user with only some of a feed's keys is refused.** Filtering would let it acknowledge entries that its group's other consumers never see.

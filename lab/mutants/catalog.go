@@ -8,6 +8,7 @@ var catalog = slices.Concat(
 	storeBugs,
 	watchBugs,
 	feedBugs,
+	showBugs,
 	cutBugs,
 	laneBugs,
 	readingBugs,

@@ -120,7 +120,7 @@ func (c *caller) callAgain(op *commandOp, pause, deadline time.Duration, done fu
 				done(op.result())
 			case outcome == kv.Unknown && op.call.Spec.Writes:
 				done(nil, client.ErrUnknown)
-			case outcome == kv.Full || outcome == kv.OverBudget || outcome == kv.Renamed || w.now >= deadline:
+			case outcome == kv.Full || outcome == kv.OverBudget || outcome == kv.Renamed || outcome == kv.PrefixClosed || w.now >= deadline:
 				done(nil, client.ErrNotApplied)
 			case outcome == kv.Undecided:
 				pause := basket.Pause(op.heldUp, w.rand.Uint64())

@@ -348,11 +348,6 @@ func TestScatteredClocksTellNoTime(t *testing.T) {
 	}
 }
 
-// opFunc makes a kv.Op of a function.
-type opFunc func(*kv.Txn)
-
-func (f opFunc) Run(tx *kv.Txn) { f(tx) }
-
 // All five peers are back after a power cut, but most of the fleet is not, so nobody knows the time.
 func TestARequestThatNeedsTheTimeHoldsUpNoOther(t *testing.T) {
 	t.Parallel()

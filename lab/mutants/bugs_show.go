@@ -1,0 +1,33 @@
+package main
+
+// Imports and deletes, and the prefixes that they close.
+var showBugs = []mutant{
+	{"show-reopened-by-an-election", "a new leader forgets that a prefix is closed",
+		[]edit{{"protocol/ensemble", "l.closed = kv.ClosedIn(&p.Keys)", ""}}},
+	{"show-read-by-a-lookup", "the short path of reads passes a closed prefix",
+		[]edit{{"protocol/ensemble", "return l.closed.Of(s.Key) != nil", "return false"}}},
+	{"show-scanned", "a scan lists half a show",
+		[]edit{{"protocol/kv", "return ns.Reaches == nil || ns.Reaches(j)", "return ns.Reaches != nil && ns.Reaches(j)"}}},
+	{"show-read-by-a-long-script", "a script that reads a copy of the keys passes a closed prefix",
+		[]edit{{"protocol/kv", "b.Tickets.frozen(), Closed: b.Closed}", "b.Tickets.frozen()}"}}},
+	{"show-watched", "a subscriber goes on getting the changes of a prefix that has been closed",
+		[]edit{{"protocol/ensemble", "l.feed.Wanted() && l.closed.Find(l.feed.Reaches) != nil", "false"}}},
+	{"show-snapshot", "a new subscriber gets a snapshot of half a show",
+		[]edit{{"protocol/watch", "return !q.IsWait() && job.Overlaps(q.prefix)", "return false"}}},
+	{"show-strands-marks", "a basket that was under way cannot be settled once its prefix is closed",
+		[]edit{{"protocol/kv", "tx.closedBy == nil && tx.urgency != Settling", "tx.closedBy == nil"}}},
+	{"show-delete-passes-a-mark", "a delete leaves the keys that a basket has marked",
+		[]edit{{"protocol/kv", "case stored.IsMark(): r.block(key, marking)", "case stored.IsMark():"}}},
+	{"show-delete-misses-a-claim", "a delete leaves a claim outside the prefix that a basket is about to make",
+		[]edit{{"protocol/bulk", " || e.IsMark() && isClaimOfIt(table.ReadMark(e).Intent)", ""}}},
+	{"show-closed-late", "a late order closes a prefix whose job is over",
+		[]edit{{"protocol/bulk", "o.Run > max(s.Ended, runOf(held))", "o.Run > runOf(held)"}}},
+	{"show-opened-late", "a late order opens a prefix that a later job has closed",
+		[]edit{{"protocol/bulk", "bytes.Equal(c.Prefix, o.Prefix) && c.Run <= o.Run", "bytes.Equal(c.Prefix, o.Prefix)"}}},
+	{"show-written-by-an-old-run", "a run that has been taken over goes on changing keys",
+		[]edit{{"protocol/bulk", "held == nil || held.Run != o.Run || !held.Is(o.Job) ||", "held == nil ||"}}},
+	{"show-home-opens-first", "the first ensemble forgets a job while others are still closed for it",
+		[]edit{{"protocol/bulk", "if ensemble == Home { return nil }", ""}}},
+	{"show-opens-unrecorded", "a run opens ensembles before it has recorded that the keys are whole",
+		[]edit{{"protocol/bulk", "Ensemble: Home, Stage: stage})", "Ensemble: Home, Stage: min(stage, kv.ChangingKeys)})"}}},
+}

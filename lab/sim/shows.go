@@ -1,0 +1,445 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	jobs "github.com/brightgate/tutti/internal/protocol/bulk"
+	"github.com/brightgate/tutti/internal/protocol/core"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
+)
+
+// RunShows plays a seed in which operators import and delete two shows again and again, while fans buy in them. The operators run
+// the real bulk.Command. They die, freeze and take over from each other, and copies of their orders come late.
+func RunShows(seed uint64, trace io.Writer) Result {
+	w := newSeededWorld(seed, trace)
+	w.market, w.requestGap, w.ensembles = nil, 0, pick(w.rand, 2, 3, 4)
+	shows := []*show{w.newShow("s:"), w.newShow("t:")}
+	defer func() {
+		for _, s := range shows {
+			for _, dismiss := range s.dismissals {
+				dismiss()
+			}
+		}
+	}()
+	return w.try(func() {
+		w.found()
+		w.settle()
+		w.storm = max(w.storm, w.roundTrips(200))
+		for _, s := range shows {
+			s.begin()
+		}
+		w.suffer()
+		w.endFaults()
+		for _, s := range shows {
+			s.audit()
+		}
+	})
+}
+
+// A show implements bulk.File. Its seats never change, so the cluster must have all of them or none whenever a client is let in.
+type show struct {
+	w           *world
+	prefix      string
+	items       [][]jobs.Item // by ensemble
+	seats       [][]byte
+	pool        string
+	fan         *caller
+	orders      int
+	operators   int
+	dismissals  []func()
+	lastLateAt  time.Duration
+	subscribers []*viewer
+}
+
+const claimsOfAShow = 5
+
+func (w *world) newShow(prefix string) *show {
+	s := &show{w: w, prefix: prefix, items: make([][]jobs.Item, w.ensembles), pool: prefix + "{" + prefix + "}", fan: &caller{w: w, pass: replaying}}
+	add := func(item kv.Item) {
+		s.items[w.ensembleOf(item.Key)] = append(s.items[w.ensembleOf(item.Key)], jobs.Item{Item: item})
+	}
+	for i := 0; i < 8 || slices.ContainsFunc(s.items, func(items []jobs.Item) bool { return len(items) < 3 }); i++ {
+		s.seats = append(s.seats, fmt.Append(nil, prefix, "seat", i))
+		add(kv.Item{Key: s.seats[i], Value: []byte("sold"), Guarded: true})
+	}
+	for i := range claimsOfAShow {
+		add(kv.Item{Key: fmt.Append(nil, s.pool, i), Form: table.ClaimForm, Pool: []byte(s.pool), Amount: 1, Capacity: 1 << 20})
+		if i == 2 {
+			add(kv.Item{Key: []byte(s.pool), Form: table.PoolForm, Capacity: 1 << 20})
+		}
+	}
+	return s
+}
+
+// Batches cuts the items up differently in each run.
+func (s *show) Batches(ensemble int, durations bool) iter.Seq2[jobs.Batch, error] {
+	return func(yield func(jobs.Batch, error) bool) {
+		from := 0
+		for items := range slices.Chunk(s.items[ensemble], pick(s.w.rand, 2, 3, 100)) {
+			b := jobs.Batch{From: from, Count: len(items)}
+			for _, item := range items {
+				b.Items = item.Append(b.Items)
+			}
+			if from += len(items); durations || !yield(b, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (s *show) begin() {
+	w := s.w
+	s.fan.mishap = func() mishap {
+		if !w.stormy || !w.chance(0.05) {
+			return noMishap
+		}
+		return pick(w.rand, dies, freezes, sendsLate)
+	}
+	w.after(w.calmFirst+1, func() {
+		w.every(w.roundTrips(2), func() {
+			if s.operators == 0 || s.operators == 1 && w.chance(0.05) {
+				s.operate(w.chance(0.5), func(error) {})
+			}
+		})
+		w.every(w.roundTrips(1), s.buy)
+		w.every(w.roundTrips(1)/2, s.probe)
+		w.every(w.storm/20, s.subscribe)
+	})
+}
+
+// buy writes two keys of the show, or takes from its pool with a claim outside it, or does both.
+func (s *show) buy() {
+	w, n := s.w, s.orders
+	s.orders++
+	words := []string{"CAS.DO", fmt.Sprint("order", s.prefix, n)}
+	kind := w.rand.IntN(3)
+	if kind != 0 {
+		words = append(words, "SET", s.half(n, "a"), "x", "SET", s.half(n, "b"), "x")
+	}
+	if kind != 1 {
+		words = append(words, "TAKE", s.pool, fmt.Sprint("outside", s.pool, n), "1")
+	}
+	s.fan.do(words, w.leases(2)+w.roundTrips(8), func(_ any, err error) {
+		if err == nil {
+			w.reach("basket on a show")
+		}
+	})
+}
+
+func (s *show) half(order int, which string) string { return fmt.Sprint(s.prefix, which, order) }
+
+// operator implements bulk.Cluster. It is a coroutine, which runs only within an event.
+type operator struct {
+	*show
+	resume func()
+	wait   func() bool
+}
+
+var errOperatorDies = errors.New("the operator dies")
+
+func (s *show) operate(imports bool, then func(error)) {
+	o := &operator{show: s}
+	command := &jobs.Command{Cluster: o, Job: kv.Job{Prefix: []byte(s.prefix)}, Merge: true}
+	run := command.Delete
+	if imports {
+		command.File, command.Items, run = 1, s, command.Import
+	}
+	resume, dismiss := iter.Pull(func(wait func(struct{}) bool) {
+		o.wait = func() bool { return wait(struct{}{}) }
+		_, err := run()
+		s.w.note(nil, fmt.Sprintf("%s ends: %.40v", command.Name(), fmt.Sprint(err)))
+		s.operators--
+		then(err)
+	})
+	o.resume, s.dismissals = func() { resume() }, append(s.dismissals, dismiss)
+	s.operators++
+	o.resume()
+}
+
+func (o *operator) Ensembles() int { return o.w.ensembles }
+
+func (o *operator) Each(_ jobs.Task, do func(int) error) error {
+	for _, ensemble := range o.w.rand.Perm(o.w.ensembles) {
+		if err := do(ensemble); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *operator) Do(order jobs.Order) (answer jobs.Answer, err error) {
+	w, pause := o.w, time.Duration(0)
+	if w.stormy && w.chance(0.1) {
+		late := w.upTo(w.roundTrips(pick[time.Duration](w.rand, 5, 40)))
+		o.lastLateAt = max(o.lastLateAt, w.now+late)
+		w.after(late, func() { o.send(order, func(jobs.Answer) { w.reach("late order") }) })
+	}
+	if w.stormy && w.chance(0.02) {
+		return answer, errOperatorDies
+	} else if w.stormy && w.chance(0.02) {
+		pause, o.operators = w.upTo(w.roundTrips(40)), o.operators-1 // Others do not wait for one that is frozen.
+		o.lastLateAt = max(o.lastLateAt, w.now+pause)
+		w.after(pause, func() { o.operators++ })
+	}
+	answered := false
+	var try func()
+	try = func() {
+		if answered {
+			return
+		}
+		w.after(w.lease/4+w.roundTrips(2), try)
+		o.send(order, func(a jobs.Answer) {
+			if !answered && !(w.stormy && w.chance(0.05)) {
+				answered, answer = true, a
+				o.resume()
+			}
+		})
+	}
+	if w.after(pause, try); !o.wait() {
+		return answer, errOperatorDies
+	}
+	if answer.Outdated {
+		w.reach(fmt.Sprint("outdated order ", order.Verb))
+	}
+	return answer, nil
+}
+
+// send is one try, at any node that thinks it leads.
+func (s *show) send(order jobs.Order, then func(jobs.Answer)) {
+	w, id := s.w, quorum.EnsembleID(order.Ensemble)
+	step, err := jobs.NewStep(&order, w.ensembles)
+	w.require(err == nil, "%+v is refused: %v", order, err)
+	if n := w.anyNode(func(n *node) bool { return n.peer(id) != nil && !n.peer(id).Committed().IsZero() }); n != nil {
+		n.runOp(id, watchedStep{step, s}, w.upTo(w.latency), func(outcome kv.Outcome) {
+			if outcome == kv.Undecided {
+				w.reach("job waits for a basket")
+			} else if outcome == kv.Done {
+				w.say(n, "order %d of run %d for %s in ensemble %d: %+v", order.Verb, order.Run, s.prefix, id, step.Answer)
+				then(step.Answer)
+			}
+		})
+	}
+}
+
+type watchedStep struct {
+	*jobs.Step
+	show *show
+}
+
+// Run checks that no key is changed while any ensemble lets clients in.
+func (s watchedStep) Run(tx *kv.Txn) {
+	s.Step.Run(tx)
+	if slices.ContainsFunc(tx.Changes(), func(e table.Entry) bool { return !table.IsReserved(e.Key) }) {
+		for id, keys := range s.show.served() {
+			s.show.w.require(s.show.isClosedIn(keys), "a job changes keys of %s, which is open in ensemble %d", s.show.prefix, id)
+		}
+	}
+}
+
+// served yields the keys of each ensemble that has a leader with a lease.
+func (s *show) served() iter.Seq2[quorum.EnsembleID, *table.Table] {
+	return func(yield func(quorum.EnsembleID, *table.Table) bool) {
+		for id := range quorum.EnsembleID(s.w.ensembles) {
+			if n := s.w.leader(id); n != nil && !yield(id, &n.peer(id).Keys) {
+				return
+			}
+		}
+	}
+}
+
+func (s *show) closureIn(keys *table.Table) *kv.Closure {
+	stored, _ := keys.Get(kv.ClosuresName)
+	for _, c := range kv.ReadClosures(stored).List {
+		if string(c.Prefix) == s.prefix {
+			return &c
+		}
+	}
+	return nil
+}
+
+func (s *show) isClosedIn(keys *table.Table) bool { return s.closureIn(keys) != nil }
+
+// tally counts the seats that the leaders have, and those that they lack.
+func (s *show) tally() (present, absent int) {
+	for id, keys := range s.served() {
+		for _, seat := range s.seats {
+			if _, stored := keys.Get(seat); stored {
+				present++
+			} else if s.w.ensembleOf(seat) == id {
+				absent++
+			}
+		}
+	}
+	return present, absent
+}
+
+// opFunc makes a kv.Op of a function.
+type opFunc func(*kv.Txn)
+
+func (f opFunc) Run(tx *kv.Txn) { f(tx) }
+
+// probe reads a seat in one of the ways that there are. If that is answered, the show must be whole.
+func (s *show) probe() {
+	w, seat := s.w, pick(s.w.rand, s.seats...)
+	id := w.ensembleOf(seat)
+	n := w.anyNode(func(n *node) bool { return n.awake() && n.serves(id) })
+	if n == nil {
+		return
+	}
+	read := func(op opFunc) bool {
+		w.tx.MayPass, w.tx.Pass = w.chance(0.5), replaying
+		return n.core.Read(id, &w.tx, op)
+	}
+	way, answered := pick(w.rand, "read", "lookup", "scan", "script"), false
+	switch way {
+	case "read":
+		answered = read(func(tx *kv.Txn) { tx.Get(seat) })
+	case "scan":
+		answered = read(func(tx *kv.Txn) { tx.Scan(0, 1000, func(table.Entry) {}) })
+	case "lookup":
+		lookups := []table.Lookup{{Ensemble: id, Keys: []table.Sought{{Key: seat}}}}
+		core.LookUp(n.core, lookups, replaying, n.clock.Now())
+		answered = lookups[0].Done
+	case "script":
+		var frozen kv.Basis
+		var draft kv.Draft
+		if read(func(tx *kv.Txn) { frozen = tx.Freeze() }) && draft.Start(func(op kv.Op) { w.tx.Begin(frozen); op.Run(&w.tx) }) {
+			draft.Get(seat)
+			answered = draft.Valid()
+		}
+	}
+	present, absent := s.tally()
+	if present > 0 && absent > 0 {
+		w.reach(way + " of half a show")
+		w.require(!answered, "half a show is seen: %v answers a %s of %s, and %d seats are there and %d are not", n, way, seat, present, absent)
+	}
+	s.checkClosures()
+	s.subscribers = slices.DeleteFunc(s.subscribers, (*viewer).isOver)
+}
+
+// checkClosures compares each ensemble with what the first says of the job.
+func (s *show) checkClosures() {
+	w, home := s.w, s.w.leader(jobs.Home)
+	if home == nil {
+		return
+	}
+	job := s.closureIn(&home.peer(jobs.Home).Keys)
+	for id, keys := range s.served() {
+		closed := s.isClosedIn(keys)
+		w.require(job != nil || !closed, "%s is closed in ensemble %d, for a job that is over", s.prefix, id)
+		w.require(job == nil || job.Stage != kv.ChangingKeys || closed, "%s is open in ensemble %d, and a second run would change its keys", s.prefix, id)
+		_, hasSeats := keys.Get(s.items[id][0].Key)
+		_, hasPool := keys.Get([]byte(s.pool))
+		w.require(closed || hasSeats || !hasPool, "a delete has left the pool of %s", s.prefix)
+	}
+}
+
+// A viewer subscribes to a show's seats in one ensemble. Those change only while it is closed, so it must get one snapshot, and no more.
+type viewer struct {
+	*show
+	ensemble quorum.EnsembleID
+	drain    func(*[]byte, func([]byte) error) (int, error)
+	close    func()
+	seen     int
+}
+
+func (s *show) subscribe() {
+	id := quorum.EnsembleID(s.w.rand.IntN(s.w.ensembles))
+	if n := s.w.leader(id); n != nil {
+		end := n.hub.NewSubscriber(func() {}, func(int) bool { return true })
+		s.subscribers = append(s.subscribers, &viewer{show: s, ensemble: id, drain: end.Drain, close: end.Close})
+		n.later(0, func() {
+			q := end.Watch(id, s.prefix+"seat")
+			if q.Pass = replaying; !n.core.Join(q) {
+				n.core.Watch(q)
+			}
+		})
+	}
+}
+
+func (v *viewer) isOver() (over bool) {
+	w := v.w
+	whole := len(slices.DeleteFunc(slices.Clone(v.seats), func(seat []byte) bool { return w.ensembleOf(seat) != v.ensemble }))
+	_, err := v.drain(new([]byte), func(chunk []byte) error {
+		for r := codec.NewReader(chunk); r.More(); {
+			f := frame.Read(&r)
+			for e := range f.All() {
+				w.require(f.Kind != frame.Changes, "half a show is seen: a subscriber gets a change of %s", e.Key)
+				v.seen++
+			}
+			if over = over || f.Kind == frame.Lost; f.Kind == frame.SnapshotEnd {
+				w.reach("snapshot of a show")
+				w.require(v.seen == 0 || v.seen == whole, "half a show is seen: a snapshot has %d seats of %d", v.seen, whole)
+			}
+		}
+		return nil
+	})
+	if over = over || err != nil; over {
+		v.close()
+	}
+	return over
+}
+
+// audit finishes whatever job is left, and then deletes the show and imports it once more.
+func (s *show) audit() {
+	w := s.w
+	w.require(w.within(2*time.Minute+4*w.patience(), func() bool { return w.now > s.lastLateAt && s.operators == 0 && s.fan.underWay == 0 }),
+		"no recovery: a job on %s never ends", s.prefix)
+	for _, v := range s.subscribers {
+		v.close()
+	}
+	finish := func(imports bool) (err error) {
+		done := false
+		s.operate(imports, func(result error) { err, done = result, true })
+		w.require(w.within(4*w.patience(), func() bool { return done }), "no recovery: a job on %s never ends", s.prefix)
+		return err
+	}
+	if finish(true) != nil {
+		w.require(finish(false) == nil, "no recovery: %s can be neither imported nor deleted", s.prefix)
+	}
+	w.require(w.within(w.patience(), w.unmarked), "no recovery: marks stay")
+	w.settle()
+	all := s.keys()
+	for n := range s.orders {
+		w.require(all[s.half(n, "a")] == all[s.half(n, "b")], "a delete has left half of order %d in %s", n, s.prefix)
+	}
+	for _, imports := range []bool{false, true} {
+		err := finish(imports)
+		w.settle()
+		if all = s.keys(); imports {
+			w.require(err == nil && len(all) == len(s.seats)+claimsOfAShow+1, "an import of %s ends with %v, and leaves %v", s.prefix, err, all)
+		} else {
+			w.require(err == nil && len(all) == 0, "a delete of %s ends with %v, and leaves %v", s.prefix, err, all)
+		}
+	}
+}
+
+// keys returns the show's, with its claims. It checks that the prefix is open, and that the pool counts just those claims.
+func (s *show) keys() map[string]bool {
+	all, claims, sums := map[string]bool{}, int64(0), kv.Sums{}
+	for id, keys := range s.served() {
+		s.w.require(!s.isClosedIn(keys), "%s stays closed in ensemble %d", s.prefix, id)
+		for e := range keys.All() {
+			if string(table.ReadClaim(e).Pool) == s.pool {
+				all[string(e.Key)], claims = true, claims+1
+			} else if (kv.Job{Prefix: []byte(s.prefix)}).Overlaps(string(e.Key)) {
+				all[string(e.Key)] = true
+			}
+		}
+		if id == s.w.ensembleOf([]byte(s.pool)) {
+			s.w.tx.Begin(kv.Basis{Keys: keys, Settled: true})
+			sums, _ = kv.Pools{Txn: &s.w.tx}.Sums([]byte(s.pool))
+		}
+	}
+	s.w.require(sums.Sold == claims && (claims == 0 || sums.Capacity > 0), "the pool of %s has %+v, and %d claims", s.prefix, sums, claims)
+	return all
+}

@@ -80,6 +80,9 @@ func (s *Show) readCSV(in *bufio.Reader, prefix *string) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
+	if bytes.IndexByte(start, '\n') < 0 && bytes.IndexByte(start, '\r') >= 0 { // Excel's "CSV (Macintosh)" ends its lines so.
+		return s.readCSV(bufio.NewReaderSize(returnsAsNewlines{in}, blockBytes), prefix)
+	}
 	layout, err := sheetOf(start)
 	if err != nil {
 		return err
@@ -125,6 +128,14 @@ func (s *Show) readCSV(in *bufio.Reader, prefix *string) error {
 		}
 		s.add(&item, false)
 	}
+}
+
+type returnsAsNewlines struct{ io.Reader }
+
+func (r returnsAsNewlines) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	copy(b, bytes.ReplaceAll(b[:n], []byte("\r"), []byte("\n")))
+	return n, err
 }
 
 func isFilled(cell string) bool { return strings.TrimSpace(cell) != "" }

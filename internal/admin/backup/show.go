@@ -19,7 +19,6 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/bulk"
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A batch of an import ends at so many items or bytes. Other requests wait for the ensemble while it is written.
@@ -165,7 +164,7 @@ func (s *Show) finish() error {
 	var first *lineError
 	var digest uint64
 	for ensemble := range s.piles {
-		seen := sightings{}
+		seen := newSightings()
 		for _, durations := range []bool{false, true} {
 			for batch, err := range s.Batches(ensemble, durations) {
 				if err != nil {
@@ -175,45 +174,16 @@ func (s *Show) finish() error {
 					start := len(batch.Items) - r.Len()
 					item := bulk.ReadItem(&r)
 					digest += xxh3.Hash(batch.Items[start : len(batch.Items)-r.Len()])
-					if bad := seen.note(&item); bad != nil && (first == nil || bad.line < first.line) {
-						first = bad
-					}
+					seen.note(&item)
 				}
 			}
 		}
+		first = earlier(first, seen.firstError())
 	}
 	if s.File = max(digest, 1); first != nil {
 		return first
 	}
 	return nil
-}
-
-// sightings has, by the hash of each key, a line that gives it or names it as a pool.
-type sightings map[xxh3.Uint128]sighting
-
-type sighting struct {
-	line          int
-	given, isPool bool
-}
-
-func (seen sightings) note(item *bulk.Item) *lineError {
-	see := func(key []byte, now sighting) *lineError {
-		hash := xxh3.Hash128(key)
-		switch before, known := seen[hash]; {
-		case known && before.given && now.given:
-			return &lineError{max(before.line, now.line), fmt.Errorf("the key %q is on line %d too", key, min(before.line, now.line))}
-		case known && before.isPool != now.isPool:
-			return &lineError{max(before.line, now.line), fmt.Errorf("this and line %d disagree on whether %q is a pool", min(before.line, now.line), key)}
-		case !before.given:
-			seen[hash] = now
-		}
-		return nil
-	}
-	bad := see(item.Key, sighting{item.Line, true, item.Form == table.PoolForm})
-	if bad == nil && item.Form == table.ClaimForm {
-		bad = see(item.Pool, sighting{item.Line, false, true})
-	}
-	return bad
 }
 
 type lineError struct {

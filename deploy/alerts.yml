@@ -148,6 +148,14 @@ groups:
           summary: "Group {{ $labels.group }} has lost entries of feed {{ $labels.feed }}, and its readers get FEEDGAP."
           action: Move the group with XGROUP SETID, and bring its copy up to date from the keys, as docs/feeds.md says.
 
+      - alert: TuttiPrefixClosed
+        expr: max(tutti_ensembles_with_closed_prefix) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: An import or a delete has not finished, so its prefix refuses clients.
+          action: Run "tutti status", which names the prefix and the way out.
+
       - alert: TuttiUpgradeHalfDone
         expr: count(count by (version) (tutti_build_info{job="tutti"})) > 1 or max(tutti_cluster_finalizing) == 1
         for: 4h

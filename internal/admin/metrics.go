@@ -67,16 +67,18 @@ func reportProtocol(m metric.Sink, n *node.Node) {
 
 func reportPeers(m metric.Sink, n *node.Node) {
 	s := n.Status()
-	var leading, leaderless, degraded float64
+	var leading, leaderless, degraded, closed float64
 	for _, p := range s.Peers {
 		leading += metric.Truth(p.Serving)
 		leaderless += metric.Truth(p.Leader.IsZero())
 		degraded += metric.Truth(len(p.Behind) > 0)
+		closed += metric.Truth(p.Closed != nil)
 	}
 	m.Gauge("ensembles_hosted", "Ensembles that have a peer on this node, the root included.", float64(len(s.Peers)))
 	m.Gauge("ensembles_leading", "Ensembles that this node leads and serves.", leading)
 	m.Gauge("ensembles_leaderless", "Peers on this node that know of no leader.", leaderless)
 	m.Gauge("ensembles_degraded", "Ensembles led by this node that have a peer down or catching up.", degraded)
+	m.Gauge("ensembles_with_closed_prefix", "Ensembles led by this node in which an import or a delete has closed a prefix.", closed)
 	m.Gauge("neighbours_silent", "Neighbours that this node cannot hear.", float64(len(s.Silent)))
 	m.Gauge("clock_trusted", "Whether this node knows the fleet's time of day.", metric.Truth(s.Clock.Known))
 	m.Gauge("clock_uncertainty_seconds", "How far that time may be from the truth. At 0.25 it is given up.", s.Clock.Uncertainty.Seconds())

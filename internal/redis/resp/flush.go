@@ -18,7 +18,7 @@ const (
 	flushesAtOnce = 512
 )
 
-var errNoFlush = wire.Errorf(wire.Err, "FLUSHALL and FLUSHDB work only on a cluster that `tutti dev` has started; elsewhere, find keys with SCAN, and delete them with CAS.GET and CAS.DEL")
+var errNoFlush = wire.Errorf(wire.Err, "FLUSHALL and FLUSHDB work only on a cluster that `tutti dev` has started; elsewhere, use `tutti delete --prefix`")
 
 // flush deletes some keys of one ensemble, from a cursor as in SCAN.
 type flush uint64

@@ -55,6 +55,10 @@ function alerts(o) {
   if (o.healing_lacks_room) all.push(h('div.alert.warn', h('span', 'Healing stops short'), h('span', sentence(o.healing_lacks_room))));
   if (o.outdated) all.push(h('div.alert.warn', h('span', 'May be out of date'), h('span', sentence(o.outdated)), h('span', 'Open the console of another node too.')));
   if (o.returned) all.push(h('div.alert.warn', h('span', 'Lost, but running'), h('span', `${o.returned.why}.`), advice(o.returned.remedy)));
+  for (const closed of o.closed_prefixes ?? []) {
+    all.push(h('div.alert.warn', h('span', `The prefix ${JSON.stringify(closed.prefix)} is closed`),
+      h('span', `Clients are refused until its ${closed.for} has finished.`), advice('If that command has stopped, see the way out: tutti status')));
+  }
   for (const [name, group] of groups(o)) if (group.warning) all.push(h('div.alert.warn', h('span', name), h('span', `It ${group.warning}.`)));
   const warned = new Map();
   for (const n of o.nodes) for (const warning of n.warnings ?? []) warned.set(warning, [...warned.get(warning) ?? [], n.name]);

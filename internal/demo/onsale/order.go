@@ -12,7 +12,7 @@ type order struct {
 	key    string // of the claim
 	amount int64
 	parts  []part
-	// version is that of a claim without parts, from the reply to its take until it is confirmed, and otherwise zero.
+	// version is that of a claim without parts, or zero if the reply to its take or its confirm has not come.
 	version int64
 	// mayEnd is the earliest that the claim can rightly be gone. It is zero until the claim is granted, and once it is
 	// being released, and never while it is sold.
@@ -59,7 +59,7 @@ func (w *worker) prepareOrder(kind Kind, why errand, ttl time.Duration, due, now
 	case Hold:
 		more.asked = o.amount
 	case Confirm:
-		o.confirming, o.endsBy, o.version = true, 0, 0
+		o.confirming, o.endsBy = true, 0
 	case Release:
 		s.retime(o, 0)
 	}
@@ -68,12 +68,18 @@ func (w *worker) prepareOrder(kind Kind, why errand, ttl time.Duration, due, now
 		w.describeBasket(op, o)
 		return
 	}
-	if op.Command = s.venue.appendClaimClause(op.Command, op, o); kind == Hold {
+	switch version := strconv.FormatInt(o.version, 10); {
+	case kind == Hold:
+		op.Command = s.venue.appendClaimClause(op.Command, op, o)
 		op.Command[0] = "POOL.TAKE"
-	} else if kind == Release && o.version != 0 {
-		op.Command = append(op.Command[:0], "CAS.DEL", o.key, strconv.FormatInt(o.version, 10))
-	} else if kind == Release {
-		op.Command = append(op.Command[:0], "EVAL", releaseScript, "1", o.key)
+	case kind == Confirm:
+		// Unlike PERSIST, this returns the version that a refund needs.
+		op.Command = append(op.Command, "CAS.SET", o.key, version, strconv.FormatInt(o.amount, 10))
+		o.version = 0
+	case o.version != 0:
+		op.Command = append(op.Command, "CAS.DEL", o.key, version)
+	default:
+		op.Command = append(op.Command, "EVAL", releaseScript, "1", o.key)
 	}
 }
 
@@ -153,10 +159,13 @@ func (o *order) readReply(op *Op) (r orderReply, ok bool) {
 		return -1
 	}
 	switch {
-	case len(o.parts) == 0 && (op.Kind == Hold && op.Reply == nil || op.Kind != Hold && op.Reply == int64(0)):
+	case len(o.parts) == 0 && (op.Kind != Release && op.Reply == nil || op.Kind == Release && op.Reply == int64(0)):
 		r.outcome = Refused
 		return r, true
-	case len(o.parts) == 0 && op.Kind != Hold:
+	case len(o.parts) == 0 && op.Kind == Confirm:
+		o.version, _ = op.Reply.(int64)
+		return r, o.version > 0
+	case len(o.parts) == 0 && op.Kind == Release:
 		return r, op.Reply == int64(1)
 	case len(list) < 2:
 		return r, false

@@ -49,6 +49,11 @@ func (s *fakeStore) command(op *Op) any {
 		return "OK"
 	case "POOL.GET":
 		return []any{s.pool.capacity, held, sold}
+	case "CAS.SET":
+		if reply := s.clauses([]string{"IFVER", words[1], words[2], "PERSIST", words[1]}, 0, left); reply[0] == int64(1) {
+			return reply[1]
+		}
+		return nil
 	case "CAS.DEL":
 		return s.clauses([]string{"IFVER", words[1], words[2], "DEL", words[1]}, 0, left)[0]
 	case "EVAL":
@@ -61,7 +66,7 @@ func (s *fakeStore) command(op *Op) any {
 		}
 		return nil
 	}
-	return s.clauses(op.Command, 0, left)[0]
+	panic("a sale does not send " + op.Command[0])
 }
 
 func (s *fakeStore) clauses(words []string, ttl time.Duration, left int64) []any {

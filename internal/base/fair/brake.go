@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -50,7 +51,9 @@ const (
 
 // NewBrake returns a brake that knows of no flood. behind is as in Capacity. sinceFailover says how long ago an outage ended here, and takes no lock.
 func (l *Ledger) NewBrake(behind func() bool, sinceFailover func() time.Duration) *Brake {
-	return &Brake{now: l.Now, sinceFailover: sinceFailover, headroom: &headroom{processors: float64(runtime.GOMAXPROCS(0)), demand: processDemand, behind: behind}}
+	b := &Brake{now: l.Now, sinceFailover: sinceFailover, headroom: &headroom{processors: float64(runtime.GOMAXPROCS(0)), demand: processDemand, behind: behind}}
+	b.quickestNow.Store(math.MaxInt64)
+	return b
 }
 
 // Writes stands for a client's writes that are under way.
@@ -141,9 +144,9 @@ func (b *Brake) review(now time.Duration) {
 		return
 	}
 	b.reviewedAt = now
-	// It rises slowly, so that a flood is found before its own queue passes for slow disks.
+	// It rises slowly, so that a flood is found before its own queue passes for slow disks. A gateway's window takes seconds to let one in.
 	if quickest := time.Duration(b.quickestNow.Swap(math.MaxInt64)); quickest < math.MaxInt64 {
-		b.quickest = max(min(quickest, b.quickest+b.quickest/32), quickCommit)
+		b.quickest = max(min(quickest, cmp.Or(b.quickest+b.quickest/256, quickest)), quickCommit)
 	}
 	excused := b.sinceFailover() < excusedFor
 	usual, largest := usualWrites*b.headroom.processors*ratio(b.quickest, quickCommit), 0

@@ -330,6 +330,20 @@ func TestAFloodPaysNothingForWritesThatWereTooLateToStart(t *testing.T) {
 	})
 }
 
+func TestASaleThatIsTakenForAFloodLosesNothingWhileThereIsHeadroom(t *testing.T) {
+	inModel(t, func(t *testing.T, n *model) {
+		n.trueCost.Store(int64(writeCost))
+		n.sell(ann, 1000, 0)
+		time.Sleep(time.Second)
+		sale := n.sell(annsNeighbour, 60_000, 0)
+		sale.wanted.Add(15_000)
+		time.Sleep(600 * time.Millisecond)
+		if waiting := 15_000 + 36_000 - sale.committed.Load(); n.Slowed() != 1 || waiting > 1000 {
+			t.Errorf("%d clients are slowed, and %d writes are still waiting", n.Slowed(), waiting)
+		}
+	})
+}
+
 func TestAFloodThatHasStoppedIsForgotten(t *testing.T) {
 	inModel(t, func(t *testing.T, n *model) {
 		n.sell(ann, 1000, 0)

@@ -52,7 +52,7 @@ func (h *headroom) adjust(now time.Duration, flooding float64) {
 	demanded, ceiling, rate := h.demand(), mostDemand*h.processors, min(h.rate(), 2*flooding)
 	switch {
 	case h.readAt == 0 || passed > forgottenAfter:
-		rate = 0
+		rate = 2 * flooding // A sale that has been taken for a flood must lose nothing while there is room.
 	case h.behind != nil && h.behind():
 		rate /= 2
 	default:

@@ -42,7 +42,7 @@ func TestAFloodsPipelinesAreSlowedBesideASaleAndStayInOrder(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	for _, write := range []string{"INCR ", "EVAL \"return redis.call('incr', KEYS[1])\" 1 "} {
 		synctest.Test(t, func(t *testing.T) {
-			const connections, depth = 4, 100
+			const connections, depth = 20, 100 // With commits of 20 ms, 640 writes under way are usual.
 			f, node := withSlowCommits(t)
 			defer f.Shutdown(t.Context())
 			var callers sync.WaitGroup

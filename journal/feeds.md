@@ -50,7 +50,7 @@ An id is the time, and then the entry's number with its ensemble. Ids therefore 
 
 - **A claim could pass an earlier entry that was pending for the same consumer,** whose reply had been lost. I had thought that safe.
 - **An order that was sent again returned its entries,** although another consumer had meanwhile claimed an earlier one of the same key. Mending the first left the same seeds failing, which is how this one showed.
-- **One entry was dated 1.3 years ahead,** by the system clock of a leader that did not know the time. Times never fall, so the ensemble's later entries would all have had that date, and never been trimmed for their age. No check caught that: it stood in the report on a planted bug. Such a leader now counts on from the last entry by the elapsed clock.
+- **One entry was dated 1.3 years ahead,** as I saw by chance in the report on a planted bug. Times never fall, so the ensemble's later entries would all have that date, and never be trimmed for their age. I blamed the system clock, by which a leader went while it did not know the time, and it now counts on from the last entry by the elapsed clock. That flaw was real, and a planted bug shows it. But in that seed the whole fleet's time was wrong, and no rule here can help that.
 
 ## Costs, one change at a time
 

@@ -281,7 +281,7 @@ func (n *node) knowsTrueTime() bool {
 
 func (w *world) compareTime(n *node, truth table.Wall) {
 	told := n.core.TimeOfDay()
-	if told == 0 || w.anyTime {
+	if w.latestTold = max(w.latestTold, told); told == 0 || w.anyTime {
 		return
 	}
 	if off := time.Duration(told-truth) * time.Microsecond; off.Abs() > wallclock.MaxError {

@@ -163,7 +163,7 @@ func (f *fed) take(j *journal, e feed.Entry) {
 	w.reach("entry " + e.Cause.String())
 	follows := e.Version >= last.Version && e.ID.Compare(last.ID) > 0 && (exists(last) || e.Cause == feed.Set) && !(exists(last) && e.Version == last.Version && exists(e))
 	w.require(follows, "in the feed, %s follows %s", describe(e), describe(last))
-	w.require(w.anyTime || e.ID.Time <= uint64(w.timeOfDay())/1000+250, "%s is from the future", describe(e))
+	w.require(e.ID.Time <= uint64(w.latestTold)/1000+uint64(w.now.Milliseconds()), "%s has a time that no node has vouched for", describe(e))
 	j.entries, j.keys[string(e.Key)] = append(j.entries, e), e
 	if e.Cause == feed.Set {
 		j.replaced[string(e.Key)] = last

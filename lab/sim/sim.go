@@ -18,6 +18,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // Result is what became of one run.
@@ -87,6 +88,8 @@ type world struct {
 	// misleads is set once a seeded fault has made a clock wrong. anyTime is for scripts that go
 	// beyond what is assumed of clocks, and turns the check of the time off.
 	misleads, anyTime bool
+	// latestTold is the latest time of day that any node has vouched for, rightly or not.
+	latestTold table.Wall
 	// resumeIsOff is set once every node has heard that --resume-after has been turned off.
 	resumeIsOff bool
 	// onView, unless it is nil, hears of each record of an ensemble as the root decides it.

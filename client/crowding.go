@@ -3,6 +3,8 @@ package client
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/brightgate/tutti/internal/protocol/basket"
 )
 
 // crowding counts the replies from nodes, and those among them that were mux.Reply.Crowded. A window cannot tell the queue
@@ -36,7 +38,8 @@ func (c *crowding) take(now instant) float64 {
 
 // giveWay shrinks a window that is in use, if over a quarter of the latest replies were crowded. Its answers have then been in a queue, and no larger one would help.
 func (w *window) giveWay(now instant, crowded float64) {
-	if crowded <= 0.25 || w.inside < w.size/2 {
+	// A machine that merely stalls now and then is no reason, while baskets end before they need renewing.
+	if crowded <= 0.25 || w.inside < w.size/2 || max(w.mean, now-w.began) < basket.RenewEvery {
 		return
 	}
 	w.crowdedUntil = now + crowdedFor

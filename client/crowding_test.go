@@ -33,7 +33,8 @@ func TestCrowdedNodesGetFewBasketsThoughNoneEnds(t *testing.T) {
 			}
 			time.Sleep(3 * time.Second)
 			c.conductors.mu.Lock()
-			if underWay := len(c.conductors.all); crowded != (underWay <= 2*leastWindow) {
+			// That has some that have just been called off, beside twice the least window.
+			if underWay := len(c.conductors.all); crowded != (underWay < firstWindow) {
 				t.Errorf("%d are under way; the nodes are crowded: %v", underWay, crowded)
 			}
 			c.conductors.mu.Unlock()
@@ -44,7 +45,7 @@ func TestCrowdedNodesGetFewBasketsThoughNoneEnds(t *testing.T) {
 	}
 }
 
-func TestOnlyAWindowThatIsInUseGivesWay(t *testing.T) {
+func TestOnlyAWindowThatIsInUseAndSlowGivesWay(t *testing.T) {
 	for _, c := range []struct {
 		inside  int
 		crowded float64
@@ -54,6 +55,10 @@ func TestOnlyAWindowThatIsInUseGivesWay(t *testing.T) {
 		w.inside = c.inside
 		if w.giveWay(time.Second, c.crowded); w.size != c.want || w.isCrowded(time.Second) != (c.want < firstWindow) {
 			t.Errorf("%+v: the size is %d", c, w.size)
+		}
+		w.size, w.began, w.mean = firstWindow, time.Second, 20*ms
+		if w.giveWay(time.Second+20*ms, c.crowded); w.size != firstWindow {
+			t.Errorf("%+v: the size is %d, although baskets are quick", c, w.size)
 		}
 	}
 }

@@ -30,7 +30,7 @@ Only then did we log the window, which we should have done first. It showed two 
 No measurement of a client's own can tell those queues from distance. The least round trip to a node would, but a proxy hides it from the kernel, and a client that joins an overload never sees it.
 
 So a node says so. A reply is *crowded* if its connection's last batch took over 10 ms, with its waits for a turn and for locks. Every 50 ms in which over a quarter of its replies were, a client shrinks its window of baskets by up to a quarter.
-For the next half second it lends no room, and sees no outage. A window that is less than half full is left alone, so a modest client does not pay for a flood.
+For the next half second it lends no room, and sees no outage. A window that is less than half full is left alone, so a modest client does not pay for a flood. So is one whose baskets take under 100 ms, since a noisy machine stalls for 10 ms whatever it is sent.
 
 With 24 clients that still collapsed. Their first windows let in 3,000 baskets, which began again and again for as long as their callers would wait. So while over twice as many are under way as the window allows, holds older than 400 ms are called off.
 

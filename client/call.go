@@ -252,7 +252,7 @@ func (c *Call) begin(deadline instant) {
 }
 
 func (c *Call) isCancelled() bool {
-	return c.cancelled.Load() || c.step != nil && c.step.whole != nil && c.step.whole.cancelled.Load()
+	return c.cancelled.Load() || c.step != nil && c.step.isCalledOff()
 }
 
 func (c *Call) finish(err error) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/slot"
@@ -23,6 +24,8 @@ type conductor struct {
 	// pass belongs to the spanQueue, and index to the conductors.
 	pass  pass
 	index int
+	// shed ends its steps as a cancel would, but leaves the Call as it is, and a decision to finish.
+	shed atomic.Bool
 
 	mu sync.Mutex
 	// machine is nil before the first step, and after the last.
@@ -95,7 +98,8 @@ func (d *conductor) review(b *batch) {
 		if d.advance(b, (*basket.Coordinator).Renew); isStuck {
 			d.client.conductors.queue.leave(b, d, troubled)
 		} else if isHold && d.client.conductors.queue.sheds(d, b.now) {
-			d.callOff()
+			d.shed.Store(true)
+			d.client.sweeper.noteCancel()
 		}
 	}
 	if usher != nil && usher.Review() {

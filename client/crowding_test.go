@@ -26,8 +26,16 @@ func TestCrowdedNodesGetFewBasketsThoughNoneEnds(t *testing.T) {
 			var refused atomic.Int32
 			for range baskets {
 				callers.Go(func() {
-					if _, err := c.Do(t.Context(), "MSET", "a", "1", "b", "2"); errors.Is(err, ErrNotApplied) {
+					done := make(chan struct{}, 1)
+					call := Call{Done: func(*Call) { done <- struct{}{} }}
+					call.Do("MSET", "a", "1", "b", "2")
+					if c.Start(&call); errors.Is(func() error { <-done; return call.Err }(), ErrNotApplied) {
 						refused.Add(1)
+					}
+					call.Get("a")
+					c.Start(&call)
+					if <-done; call.Err != nil {
+						t.Errorf("the call cannot be used again: %v", call.Err)
 					}
 				})
 			}

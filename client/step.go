@@ -64,6 +64,10 @@ func (s *stepCall) free() {
 	}
 }
 
+func (s *stepCall) isCalledOff() bool {
+	return s.whole != nil && (s.whole.cancelled.Load() || s.conductor.shed.Load() && !s.Decides)
+}
+
 func (s *stepCall) start(b *batch) {
 	switch s.startedAt = b.now; {
 	case s.isCancelled():

@@ -47,7 +47,7 @@ var leaseBugs = []mutant{
 	{"strained-leader-stops", "a leader whose heartbeats are too late for a lease stops, although its followers are bound",
 		[]edit{{"protocol/ensemble", "|| p.Watchdog.leaseIsOnlyLate()", ""}}},
 	{"strained-node-accuses", "a node that is late itself finds the latest of its neighbours slow",
-		[]edit{{"protocol/core", "m.judge.ForgetLag()", ""}}},
+		[]edit{{"protocol/core", "return c.env.Leases.Strained() || c.steward", "return c.steward"}}},
 	{"full-leader-leaves-at-once", "leaderships go round among nodes that hover at their limits",
 		[]edit{{"protocol/ensemble", "fullUntil := h.staysFullUntil()", "fullUntil := mono.Time(0)"}}},
 	{"slow-core-loses-its-leases", "a node that is busy for a period is taken for stuck",

@@ -30,6 +30,8 @@ var zoneBugs = []mutant{
 		[]edit{{"protocol/ensemble", "keepsToZone && !state", "keepsToZone && false && !state"}}},
 	{"a-write-is-as-light-as-a-read", "a leader that is late because of its many writes is taken to be sick",
 		[]edit{{"protocol/core", "return reads + placement.WriteHeat*writes", "return reads + writes"}}},
+	{"repairs-count-as-lag", "a node that wakes is set aside for being busy with its repairs",
+		[]edit{{"protocol/core", " || c.steward.repairing.Has(id) })", " })"}}},
 	{"hottest-returns-first", "a node that wakes gets its hottest leaderships first",
 		[]edit{{"protocol/core", "cmp.Compare(a.heat.Peak(), b.heat.Peak())", "cmp.Compare(b.heat.Peak(), a.heat.Peak())"}}},
 	{"busy-leaderships-return-at-once", "handovers are no slower for busy ensembles",

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 
 	"github.com/brightgate/tutti/internal/admin"
@@ -110,6 +111,23 @@ func TestALeaderThatIsLateWithManyWritesIsNotSetAside(t *testing.T) {
 		writeFor(3 * time.Second)
 		s.require(s.timesSetAside() == 0, "the busy node is set aside")
 		s.require(s.sell(6*time.Second, s.ledByNoneOf(cast[0])), "it still leads once it is late with little to do")
+	})
+}
+
+func TestANodeThatIsLateForItsRepairsIsNotSetAside(t *testing.T) {
+	t.Parallel()
+	onFiveWithForty(t, func(s *story) {
+		sleeper := s.nodes[0]
+		own := len(s.ledBy(sleeper))
+		unsealed := s.drop(all(to(sleeper), func(_ *packet, m *ensemble.Message) bool { return m != nil && m.Kind == ensemble.Seal }))
+		sleeper.pause(4 * time.Second)
+		s.sell(4*time.Second, notYet)
+		lags["slightly late"](sleeper)
+		s.sell(4*time.Second, notYet)
+		s.mend(unsealed)
+		sleeper.limp = limp{}
+		s.require(s.sell(3*time.Second, func() bool { return len(s.ledBy(sleeper)) == own }), "it leads %d of %d", len(s.ledBy(sleeper)), own)
+		s.require(s.timesSetAside() == 0, "it was set aside")
 	})
 }
 

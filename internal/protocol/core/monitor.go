@@ -85,13 +85,14 @@ func (m *monitor) endRound() {
 	if disk := &c.whole.disk; disk.syncing {
 		syncing = now.Sub(disk.cutAt)
 	}
+	c.steward.findRepairs()
 	var work uint64
 	for h := range c.allHosted() {
 		work += h.workSoFar()
 	}
-	if c.env.Leases.Strained() {
-		m.judge.ForgetLag()
-	}
+	// A strained node's round trips are mostly its own waits, which fall on its neighbours by chance. A neighbour that
+	// has just returned is late for its repairs, and is given no leadership until those are over.
+	m.judge.ForgetLag(func(id quorum.NodeID) bool { return c.env.Leases.Strained() || c.steward.repairing.Has(id) })
 	overran := m.judge.RoundOverran(now)
 	m.judge.EndRound(now, syncing, work)
 	c.env.Pace.EndRound(overran || m.judge.Congested())

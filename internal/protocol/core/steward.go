@@ -36,7 +36,7 @@ type steward struct {
 	// queue has the leaders that had a rightful heir at the last look, the coolest first. The first may go at turnAt.
 	queue          []*hosted
 	lookAt, turnAt mono.Time
-	// repairing has the neighbours that were not yet in step in some ensemble then. Repairs stop the whole of
+	// repairing has the neighbours that were not yet in step in some ensemble at the last check. Repairs stop the whole of
 	// such a node for milliseconds at a time, which no client notices until it leads.
 	repairing quorum.List
 
@@ -137,10 +137,10 @@ func (s *steward) seekRelief() {
 // look finds the leaders that should go.
 func (s *steward) look() {
 	env := &s.core.env
-	s.queue, s.repairing = nil, nil
+	s.queue = nil
+	s.findRepairs()
 	s.lookAt = s.measuredAt.Add(placement.GaugeWindow)
 	for h := range s.core.allHosted() {
-		h.Repairing(s.noteRepair)
 		if len(s.relief) > 0 && h.Members() != nil && h.View.Changing() {
 			s.waitForGauges()
 		}
@@ -162,6 +162,13 @@ func (s *steward) look() {
 		return env.Now < at || s.repairing.Has(heir)
 	})
 	slices.SortStableFunc(s.queue, func(a, b *hosted) int { return cmp.Compare(a.heat.Peak(), b.heat.Peak()) })
+}
+
+func (s *steward) findRepairs() {
+	s.repairing = nil
+	for h := range s.core.allHosted() {
+		h.Repairing(s.noteRepair)
+	}
 }
 
 func (s *steward) noteRepair(id quorum.NodeID) {

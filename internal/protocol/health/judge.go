@@ -304,10 +304,12 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, work uint64) {
 	j.opinions = Opinions{j.own, opinions}
 }
 
-// ForgetLag is for a node that is strained. Its round trips are mostly its own waits, which fall on its neighbours by chance.
-func (j *Judge) ForgetLag() {
+// ForgetLag clears the record of those neighbours whose lag says nothing of how they would lead.
+func (j *Judge) ForgetLag(excused func(quorum.NodeID) bool) {
 	for _, n := range j.neighbours {
-		n.lag, n.floor = window{}, window{}
+		if excused(n.id) {
+			n.lag, n.floor = window{}, window{}
+		}
 	}
 }
 

@@ -48,7 +48,7 @@ var queueBugs = []mutant{
 	{"queue-puts-sweeps-off-for-long", "takers keep subscribers from hearing of an expiry within 100 ms",
 		[]edit{{"protocol/ensemble", "!x.horizon.Ends(e) && l.feed.HearsOfEnd(e)", "len(e.Key) == 0"}}},
 	{"queue-ends-rounds-by-a-timer", "where commits are slow, releases go in the middle of every round",
-		[]edit{{"protocol/ensemble", "longestPutOff = 300 * time.Millisecond", "longestPutOff = 30 * time.Millisecond"}}},
+		[]edit{{"protocol/ensemble", "= 16, 150 * time.Millisecond, 700 *", "= 16, 30 * time.Millisecond, 30 *"}}},
 	{"queue-keeps-releases-past-their-round", "while holds keep ending, releases go only when their time is up, in the middle of a round",
 		[]edit{{"protocol/ensemble", "m.lead.expiry.horizon != m.burstAfter || ", ""}}},
 	{"queue-takes-any-crowd", "thousands of takers have places at one pool",

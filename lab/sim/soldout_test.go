@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 )
 
@@ -26,9 +27,21 @@ func TestOrdersAtASoldOutShowAreAnsweredWithinAFewCommits(t *testing.T) {
 	}
 }
 
+// Commits that cross a continent make a round last longer than a release's time to start.
+func TestOrdersAtASoldOutShowAreAnsweredWhenCommitsAreDistant(t *testing.T) {
+	t.Parallel()
+	p := calm(3, 3)
+	p.latency, p.syncTime, p.lease = ms, 60*ms, admin.DefaultLease
+	tell(t, p, func(s *story) {
+		s.settle()
+		longest := slices.Max(s.sellAgain(150, 40*ms, 8))
+		s.require(longest < 16*p.syncTime, "an order waits for %v", longest)
+	})
+}
+
 // sellAgain returns how long the orders have waited, in ascending order. The pool's ensemble has no seat, but is watched for some.
 func (s *story) sellAgain(rounds int, gap time.Duration, ordersPerRound int) (waits []time.Duration) {
-	c, won := &caller{w: s.world, findsRoom: true}, 0
+	c, won := &caller{w: s.world, findsRoom: true, patience: 200 * ms}, 0
 	send := func(line string, done func(applied bool)) {
 		began := s.now
 		c.do(strings.Fields(line), gatewaysPatience, func(reply any, err error) {

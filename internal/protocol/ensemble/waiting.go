@@ -22,11 +22,38 @@ type waitingRoom struct {
 	steps keptSteps
 	// departures is the queue's, when the steps were last woken for those.
 	departures uint64
-	// bursts counts those in which releases have been let through (kv/soldout.go). Some wait for the next unless burstAt is zero.
-	// That is when the first of them is about to run out of time, and burstAfter is the horizon that it found.
-	bursts     uint64
-	burstAt    mono.Time
-	burstAfter *table.Horizon
+	// bursts counts those in which releases have been let through (kv/soldout.go). round is zero unless some wait for the next.
+	bursts uint64
+	round  round
+}
+
+// A round is the time for which releases are put off.
+type round struct {
+	// began is when the first was, and horizon is the one that it found.
+	began   mono.Time
+	horizon *table.Horizon
+	// commitTime is the longest that a write has been seen to take since. The one that is being timed is timed, unless that is zero.
+	commitTime time.Duration
+	timed      table.Seq
+	timedAt    mono.Time
+}
+
+// A round takes about six commits, and usually ends by the takers' progress. The limit is for a release whose own marks, in
+// another slot, are in their way. It leaves a gateway's callers half of their time.
+const roundCommits, shortestLimit, longestLimit = 16, 150 * time.Millisecond, 700 * time.Millisecond
+
+// isOverdue must be called often, since it times the commits.
+func (r *round) isOverdue(l *leadership) bool {
+	now := l.peer.env.Now
+	if r.timed != 0 {
+		r.commitTime = max(r.commitTime, now.Sub(r.timedAt))
+	}
+	if r.timed <= l.committed {
+		if r.timed, r.timedAt = l.peer.Mark.Seq, now; r.timed == l.committed {
+			r.timed = 0
+		}
+	}
+	return now.Sub(r.began) >= min(max(roundCommits*r.commitTime, shortestLimit), longestLimit)
 }
 
 // A line is one connection's requests, of which the first has met a mark.
@@ -133,20 +160,16 @@ func (r *waitingRoom) wakeAll() {
 	}
 }
 
-// longestPutOff ends the wait of a release whose own marks, in another slot, are in the way of the takers.
-const longestPutOff = 300 * time.Millisecond
-
-// putsOff reports whether a request whose run Refills must wait for a burst. None does so twice, or by asking again and again.
+// putsOff reports whether a request whose run Refills must wait for a burst. One whose time to start is up comes again for the same.
 func (m *markedKeys) putsOff(w *waiter) bool {
-	switch now := m.lead.peer.env.Now; {
+	switch {
 	case w.inLine:
 		return w.burst > m.bursts
 	case w.Pass.Waits:
 		w.cameAt, w.burst = m.lead.peer.Mark.Seq, m.bursts+1
-		if m.burstAt == 0 {
-			m.burstAt, m.burstAfter = now.Add(longestPutOff), m.lead.expiry.horizon
+		if m.round.began == 0 {
+			m.round = round{began: m.lead.peer.env.Now, horizon: m.lead.expiry.horizon}
 		}
-		m.burstAt = min(m.burstAt, now.Add(w.deadline().Sub(now)*3/4))
 		return true
 	}
 	return w.Pass.Place == 0
@@ -163,8 +186,8 @@ func (m *markedKeys) resume() {
 		}
 		m.steps.resume(m.lead.peer)
 	}
-	if m.burstAt != 0 && (!m.queue.HasTakers() || m.lead.expiry.horizon != m.burstAfter || m.lead.peer.env.Now >= m.burstAt) {
-		m.bursts, m.burstAt = m.bursts+1, 0
+	if m.round.began != 0 && (!m.queue.HasTakers() || m.lead.expiry.horizon != m.round.horizon || m.round.isOverdue(m.lead)) {
+		m.bursts, m.round = m.bursts+1, round{}
 		m.wakeAll()
 		m.resumeLines()
 	}
@@ -178,7 +201,7 @@ func (m *markedKeys) resumeLines() {
 	m.woken = false
 	until := p.env.Clock().Add(unparkTime)
 	for _, ln := range m.lines {
-		ln.woken = ln.woken && ln.waiters[0].burst <= m.bursts
+		ln.woken = ln.woken && (ln.waiters[0].burst <= m.bursts || p.env.Now >= ln.waiters[0].deadline())
 		for ; ln.woken && len(ln.waiters) > 0; ln.waiters = ln.waiters[1:] {
 			w := ln.waiters[0]
 			connection := w.Pass.Connection

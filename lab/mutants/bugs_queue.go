@@ -50,7 +50,7 @@ var queueBugs = []mutant{
 	{"queue-ends-rounds-by-a-timer", "where commits are slow, releases go in the middle of every round",
 		[]edit{{"protocol/ensemble", "= 16, 150 * time.Millisecond, 700 *", "= 16, 30 * time.Millisecond, 30 *"}}},
 	{"queue-keeps-releases-past-their-round", "while holds keep ending, releases go only when their time is up, in the middle of a round",
-		[]edit{{"protocol/ensemble", "m.lead.expiry.horizon != m.burstAfter || ", ""}}},
+		[]edit{{"protocol/ensemble", "m.lead.expiry.horizon != m.round.horizon || ", ""}}},
 	{"queue-takes-any-crowd", "thousands of takers have places at one pool",
 		[]edit{{"protocol/kv", " || q.isCrowdedOut(tx, needs))", ")"}}},
 	{"queue-has-a-crowd-keep-asking", "those who have waited long ask again as often as newcomers",

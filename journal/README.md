@@ -17,6 +17,8 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [heartbeats-dated-by-arrival](heartbeats-dated-by-arrival.md) | why four seeds made holds late, and when a heartbeat may set a follower's clock |
 | [crowds-of-subscribers](crowds-of-subscribers.md) | admitting 2,000 subscribers to one watch; who pays for a new one |
 | [only-conflicts-wait](only-conflicts-wait.md) | one connection's baskets overlap, and get the results of the order sent; releases in bursts; why R67 stays |
+| [waves](waves.md) | a sold-out pool on one connection: what chained its takes and releases together, and what the order sent still costs |
+| [a-cheaper-sender](a-cheaper-sender.md) | what a basket costs a gateway, each change's gain, and why larger packets gain nothing |
 | [a-cheaper-fence](a-cheaper-fence.md) | the fence in shards, and why hang-ups are still asked for one by one |
 | [fewer-writes-for-a-basket](fewer-writes-for-a-basket.md) | the home's part in the decision, cheaper refusals, and why a basket still costs so much |
 | [waiting-at-the-leader](waiting-at-the-leader.md) | coordinators that wait without polling, and "too few" at a pool whose units keep coming back |

@@ -77,6 +77,7 @@ The larger window also let a thousand takes queue at one leader, where most ran 
 With [the client's new window](../docs/clients.md#overload), rueidis won 2,399 a second (2,334–2,410) of 5,000 offered, and 2,881 of 8,000 with no watcher. The Go client won 3,563 (3,455–3,644) of 8,000. All had a p99 of seconds after the sell-out, while each node used only half of its three cores.
 So most of the limit is not the connection's order. We have not found it. One suspect for the rest is that a pool's last units count twice while their takers mark, so that half of each round's winners give way and begin again.
 "admission: let a winner wait for the marks that are on their way" tries a cure, and passes the simulator. It has not been measured, and has baskets wait with their marks, so we took it out again.
+[A later entry](waves.md) found the limit, and brought that cure back.
 
 ## What is left
 

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,9 @@ type testNode struct {
 	addr   string
 	born   time.Time
 	routes *meta.Routes
+	// While triesReads is set, leftovers counts the reads that leave an entry to be deleted.
+	triesReads atomic.Bool
+	leftovers  atomic.Int32
 
 	mu       sync.Mutex
 	tables   [testEnsembles]table.Table
@@ -108,7 +112,24 @@ func (n *testNode) Routes() *meta.Routes                      { return n.routes 
 func (*testNode) Holdings() table.Holdings                    { return table.Holdings{} }
 func (n *testNode) Prefetch([]table.Hint)                     {}
 func (n *testNode) LookUp([]table.Lookup, kv.Pass, mono.Time) {}
-func (n *testNode) Read(int, *kv.Txn, kv.Op) bool             { return false }
+
+// Read answers nothing, but can show what a read would have had deleted later.
+func (n *testNode) Read(at int, tx *kv.Txn, op kv.Op) bool {
+	if !n.triesReads.Load() {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	tx.Begin(n.basis(slot.Ensemble(at, testEnsembles)))
+	if op.Run(tx); (kv.Raw{Txn: tx}).Leftover() != nil {
+		n.leftovers.Add(1)
+	}
+	return false
+}
+
+func (n *testNode) basis(id int) kv.Basis {
+	return kv.Basis{Keys: &n.tables[id], Erasures: &n.erasures, Tickets: &n.tickets[id], Committed: n.seq, Next: n.seq + 1, Now: table.Times{Wall: 1_800_000_000_000_000}}
+}
 
 func (n *testNode) Submit(requests []*kv.Request) {
 	n.mu.Lock()
@@ -134,7 +155,7 @@ func (n *testNode) apply(req *kv.Request) bool {
 	id := slot.Ensemble(req.Slot, testEnsembles)
 	keys := &n.tables[id]
 	var tx kv.Txn
-	tx.Begin(kv.Basis{Keys: keys, Erasures: &n.erasures, Tickets: &n.tickets[id], Committed: n.seq, Next: n.seq + 1, Now: table.Times{Wall: 1_800_000_000_000_000}})
+	tx.Begin(n.basis(id))
 	if req.Op.Run(&tx); tx.Blocked() {
 		return false
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/admission"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
@@ -194,5 +195,23 @@ func TestNoRequestAcrossSlotsIsStartedAfterItsCallerHasHungUp(t *testing.T) {
 	await(t, "all have ended", func() bool { return !g.fences("last") })
 	if steps := n.seen() - before; steps > admission.Depth {
 		t.Errorf("the node has had %d of their steps", steps)
+	}
+}
+
+func TestEveryCommitAndRemnantIsDischargedWithoutAStepOfItsOwn(t *testing.T) {
+	// Each has five other steps, and leaves a commit and one remnant.
+	const requests = 3 * basket.MostNotices
+	n, _, c := setUp(t)
+	n.triesReads.Store(true)
+	before := n.seen()
+	for i := range requests {
+		c.send(fmt.Sprintf("MSET {a}%d 1 {d}%[1]d 1", i))
+	}
+	for range requests {
+		c.expect("OK")
+	}
+	await(t, "all are discharged", func() bool { return n.leftovers.Load() >= requests*2 })
+	if steps := n.seen() - before; steps >= 7*requests {
+		t.Errorf("%d requests have taken %d steps", requests, steps)
 	}
 }

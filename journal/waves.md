@@ -1,0 +1,68 @@
+# A sold-out pool on one connection
+
+## The problem
+
+With rueidis at its defaults and 2,400 orders a second, the p99 was 53 ms, where 512 connections had 20. At 6,000, or between distant zones, it rose to seconds once the hottest show had sold out, while the nodes had time to spare.
+Replies leave in order, so every show waited with that one.
+
+A busy machine hid every difference. So `sim.TestAShopOnOneConnection` plays the shop's sale through a real sequence, real coordinators and a simulated cluster, whose commits take 2.5 ms and whose processors are never busy.
+
+    go test ./lab/sim -run TestAShopOnOneConnection -v -shop-rate 12000 -stream 2
+
+Before the sell-out its p99 is 8 to 11 ms at any rate, which is the two commits of a winner and one of a loser behind it. After the sell-out it was 200 ms at 4,000 a second, and 800 at 12,000.
+
+## What a trace showed
+
+| Cause | Change |
+|---|---|
+| Any delete may end a claim, and any checked key may be that claim's pool. So the release of a seat waited for the checks of its row. With 50 orders in line, most releases share a row with one, and all later takes wait for that release. | A vote says whether it ends a claim. Only then does the release begin again, behind those checks. |
+| Four more takes started than there were units. They took places at the leader, gave way and started again, several times in each commit. | Only as many start as there are units, and one that finds too few for the others always gives way. |
+| A winner's units counted twice: as taken at the pool, and as needed at the gateway. Half of the winners gave way with their marks made. | A winner waits for the earlier ones, if all of those are marking. It stops as soon as one is held up, since that may need its units. |
+| Losers started at the first winner's commit, and found the others undecided. | They start when no earlier take is marking. |
+| A burst reached only the first 190 orders. | It reaches 512, as many as may wait at a leader. |
+| The losers of one seat went one commit after another. | An order starts once the earlier one is sure to be refused. If that refusal is turned down, it may only be repeated for the same clause. |
+| Holds end all the time. Losers that wait at the gateway have no place at the leader, so each batch of them found one new unit, gave way to the first, and came again. | A take judges its pool by the time at which its request reached the gateway. |
+
+These are the p99 after the sell-out, in ms, of one run each. Each of the first rows leaves one change out of the five that were made together. Those marked * were run while refusals could pass earlier takes, which is described below.
+
+| | 4,000 a second | 12,000 |
+|---|--:|--:|
+| Before | 206 | 802 |
+| The first five changes | 41 | 194 |
+| The same * | 47 | 87 |
+| Without the vote on claims * | 124 | 651 |
+| Without the wait for marks * | 62 | 163 |
+| Without the losers' wait * | 41 | 161 |
+| Without that, and with the short burst * | 41 | 205 |
+| With only the vote on claims * | 111 | 363 |
+
+The last two changes were run on three streams of random numbers.
+
+| Median (range) | 6,000 a second | 12,000 | Before the sell-out, at 12,000 |
+|---|--:|--:|--:|
+| The first five | 91 (63–147) | 218 (202–301) | 12.3 (9.5–12.6) |
+| Orders start behind a sure refusal | 90 (79–119) | 182 (173–207) | 10.6 (10.6–10.9) |
+| A take goes by its request's time | 47 (43–52) | 138 (113–153) | 10.6 (10.6–10.9) |
+
+## What lost
+
+| Option | Result |
+|---|---|
+| In a crowd, every release goes at once, as it does from a pool of connections | We expected most from this. With all else equal it gave 49 and 281 ms against 47 and 87, since the pool is then seldom surely empty. It is "admission: let a crowd's releases go at once, and its refusals pass earlier takes". |
+| In a crowd, a refusal need not wait for earlier takes | It is in the same commit. It gains nothing at 4,000, and half at 12,000. But an earlier take could then win after a later one was refused, so we kept the promise. |
+| A burst does not wait for takes that are behind a conflict | 44 and 91 ms, against 47 and 87. |
+| Likely losers take a place at the leader with their first check | 199 and 284 ms at 6,000 and 12,000, against 90 and 182. A place counts as a taker's only once its take has had to wait, so all still found the one new unit. |
+
+Our first runs showed 20 ms before the sell-out, and no gain from anything. The test's gateway was late for one verdict in twenty, by up to seven commits, which is right for finding bugs and wrong for timing.
+
+## What limits it
+
+A loser that comes just behind a release waits for that release's two commits, for the two of the take that it serves, and for its own. The release first waits for the wave before it. That is nine or ten commits where a winner needs two,
+so **the aim of twice the p99 before the sell-out cannot be met in the order sent.** A wave also grows with its orders, since those that want one seat or share a fan go one after another.
+
+| Connections | 1 | 3 | 16 | 512 |
+|---|--:|--:|--:|--:|
+| The p99 after the sell-out at 6,000 a second, ms | 47 | 82 | 57 | 21 |
+| At 12,000 | 138 | 142 | 119 | 27 |
+
+On 3 and 16 connections, up to 19 of about 12,000 requests got `NOTAPPLIED`, since another connection took the units that had been left for them.

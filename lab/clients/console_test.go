@@ -212,7 +212,7 @@ func TestConsoleFollowsACluster(t *testing.T) {
 	p.shows("#verdict", "^Healthy")
 }
 
-func TestConsoleTakesTheReadPassword(t *testing.T) {
+func TestConsoleTakesTheReadPasswordAndShowsTheUsers(t *testing.T) {
 	t.Parallel()
 	credentials := t.TempDir()
 	devtest.Must(t, auth.Generate(credentials, []string{"127.0.0.1"}, time.Hour))
@@ -221,6 +221,12 @@ func TestConsoleTakesTheReadPassword(t *testing.T) {
 	c := devtest.Start(t, devcluster.Config{Nodes: 1, Credentials: credentials})
 	p := openPage(t, strings.Replace(c.Node("n0").URL, "://", "://read:"+reader.Password+"@", 1))
 	p.shows("#verdict", "^Healthy")
+	for _, line := range []string{"user add arena --role write --prefix a: --max-memory 2GiB --max-writes 500", "user add club --role write --prefix c:"} {
+		_, err = c.Admin(t.Context(), strings.Fields(line)...)
+		devtest.Must(t, err)
+	}
+	p.shows("#users", `arena\s+0 B of 2 GiB\s+0 of 500 writes/s\s+club\s+0 B\s+0 writes/s`)
+	p.picture("users")
 }
 
 // A thousand nodes do not fit on one machine, so here the page draws a made-up overview.

@@ -180,7 +180,9 @@ func (s *Store) commit(b *Batch) error {
 		s.keeper.wake()
 	}
 	s.pacer.committed(b, s.log.travelled()-from, &s.space, began)
-	err = unlessNoRoom(s.witness.Testify(s.log.last))
+	if !s.log.head.queue.testify(s.witness.File.Fd(), s.log.last) {
+		err = unlessNoRoom(s.witness.Testify(s.log.last))
+	}
 	s.commits.Observe(1, time.Since(began))
 	return err
 }

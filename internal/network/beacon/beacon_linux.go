@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/brightgate/tutti/internal/base/unscheduled"
 )
 
 // Beacon is one thread and its sockets. It is safe for concurrent use.
@@ -90,20 +92,12 @@ func (b *Beacon) Close() {
 	atomic.StoreUint32(&b.thread.closed, 1)
 }
 
-// The runtime has promised to keep these two (go.dev/issue/67401).
-
-//go:linkname entersyscallblock runtime.entersyscallblock
-func entersyscallblock()
-
-//go:linkname exitsyscall runtime.exitsyscall
-func exitsyscall()
-
 //go:nosplit
 //go:norace
 func (t *thread) run() {
-	entersyscallblock()
+	unscheduled.Enter()
 	t.loop()
-	exitsyscall()
+	unscheduled.Leave()
 	runtime.KeepAlive(t) // The collector does not look into loop's frame.
 }
 
@@ -116,36 +110,36 @@ const sendFlags = syscall.MSG_NOSIGNAL | syscall.MSG_DONTWAIT
 //go:noinline
 func (t *thread) loop() {
 	for closed := false; !closed; {
-		rests := load(&t.rests)
+		rests := unscheduled.Load(&t.rests)
 		_, _, interrupted := syscall.RawSyscall6(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t.nap)), 0, 0, 0, 0, 0)
-		due := load(&t.rests) == rests && interrupted == 0
+		due := unscheduled.Load(&t.rests) == rests && interrupted == 0
 		if due {
-			store(&t.flashes, t.flashes+1)
+			unscheduled.Store(&t.flashes, t.flashes+1)
 		}
-		closed = load(&t.closed) != 0
-		for i := range min(load(&t.used), mostSockets) {
-			socket := load(&t.sockets[i])
+		closed = unscheduled.Load(&t.closed) != 0
+		for i := range min(unscheduled.Load(&t.used), mostSockets) {
+			socket := unscheduled.Load(&t.sockets[i])
 			if socket == 0 {
 				continue
 			}
 			switch fd, s := uintptr(socket&^endedBit-1), t.stocks[i]; {
 			case socket&endedBit != 0 || closed:
-				store(&t.sockets[i], 0)
+				unscheduled.Store(&t.sockets[i], 0)
 				syscall.RawSyscall6(syscall.SYS_CLOSE, fd, 0, 0, 0, 0, 0)
 			case s != nil:
-				asked := load(&s.asked)
+				asked := unscheduled.Load(&s.asked)
 				if !due && asked == s.obeyed {
 					continue
 				}
 				s.obeyed = asked
 				// A flash takes two calls at the end of the ring.
-				for left := min(load(&s.filled)-s.sent, load(&s.flashBytes)); left > 0; {
+				for left := min(unscheduled.Load(&s.filled)-s.sent, unscheduled.Load(&s.flashBytes)); left > 0; {
 					at := s.sent % stockBytes
 					n, _, failed := syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&s.ring[at])), uintptr(min(left, stockBytes-at)), sendFlags, 0, 0)
 					if failed != 0 {
 						break
 					}
-					store(&s.sent, s.sent+uint32(n))
+					unscheduled.Store(&s.sent, s.sent+uint32(n))
 					left -= uint32(n)
 				}
 			case due:

@@ -3,6 +3,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"math"
@@ -27,8 +28,6 @@ type queue struct {
 	// ended counts the writes that have ended. It is nil unless there is a context.
 	ended   *os.File
 	endedFd int
-	// submitter makes the one call that can block. The others are raw, and so wake no thread of the runtime's.
-	submitter *submitter
 
 	// The kernel is given the addresses of these, so they must not lie on a stack.
 	requests [mostWrites]request
@@ -71,9 +70,12 @@ func (q *queue) writeAndSync(writes ...write) (errs [mostWrites]error) {
 			flags: iocbFlagResfd, endedFd: uint32(q.endedFd)}
 		q.list[i] = &q.requests[i]
 	}
-	q.submitter.submit(len(writes))
+	taken, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(writes)), uintptr(unsafe.Pointer(&q.list)))
+	if errno != 0 {
+		return writeAndSyncOnThreads(writes...)
+	}
 	var results [mostWrites]int64
-	for _, o := range q.await(len(writes)) {
+	for _, o := range q.await(int(taken)) {
 		results[o.data] = o.result
 	}
 	runtime.KeepAlive(writes)
@@ -89,18 +91,14 @@ func (q *queue) writeAndSync(writes ...write) (errs [mostWrites]error) {
 
 // await cannot give up, since the kernel would go on writing from a buffer that is used again.
 func (q *queue) await(writes int) []outcome {
-	var ended uint64
-	raw, _ := q.ended.SyscallConn()
-	err := raw.Read(func(fd uintptr) bool {
-		var count uint64
-		unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
-		ended += count
-		return ended >= uint64(writes)
-	})
-	invariant.Check(err == nil, "the count of ended writes can be read")
-	n, _, _ := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, q.context, 0, uintptr(writes), uintptr(unsafe.Pointer(&q.outcomes)), 0, 0)
-	invariant.Check(int(n) == writes-q.submitter.leftOut(), "each write that has ended has an outcome")
-	return q.outcomes[:n]
+	var count [8]byte
+	for ended := uint64(0); ended < uint64(writes); ended += binary.NativeEndian.Uint64(count[:]) {
+		_, err := q.ended.Read(count[:])
+		invariant.Check(err == nil, "the count of ended writes can be read")
+	}
+	n, _, _ := unix.Syscall6(unix.SYS_IO_GETEVENTS, q.context, 0, uintptr(writes), uintptr(unsafe.Pointer(&q.outcomes)), 0, 0)
+	invariant.Check(int(n) == writes, "each write that has ended has an outcome")
+	return q.outcomes[:writes]
 }
 
 // open reports whether the queue can be used. The file is one that is open for writes.
@@ -118,7 +116,7 @@ func (q *queue) open(file *directFile) bool {
 		return false
 	}
 	q.ended, q.endedFd = os.NewFile(uintptr(fd), "ended writes"), fd
-	q.refused, q.submitter = !q.heedsFlags(file), startSubmitter(q.context, &q.list, fd)
+	q.refused = !q.heedsFlags(file)
 	return !q.refused
 }
 
@@ -135,7 +133,6 @@ func (q *queue) close() error {
 	if q.ended == nil {
 		return nil
 	}
-	q.submitter.submit(0)
 	err := q.ended.Close()
 	if _, _, errno := unix.Syscall(unix.SYS_IO_DESTROY, q.context, 0, 0); errno != 0 {
 		err = errors.Join(err, errno)

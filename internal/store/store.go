@@ -180,9 +180,7 @@ func (s *Store) commit(b *Batch) error {
 		s.keeper.wake()
 	}
 	s.pacer.committed(b, s.log.travelled()-from, &s.space, began)
-	if !s.log.head.queue.testify(s.witness.File.Fd(), s.log.last) {
-		err = unlessNoRoom(s.witness.Testify(s.log.last))
-	}
+	err = unlessNoRoom(s.witness.Testify(s.log.last))
 	s.commits.Observe(1, time.Since(began))
 	return err
 }

@@ -10,8 +10,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/brightgate/tutti/internal/base/unscheduled"
 )
 
 // Beacon is one thread and its sockets. It is safe for concurrent use.
@@ -92,12 +90,20 @@ func (b *Beacon) Close() {
 	atomic.StoreUint32(&b.thread.closed, 1)
 }
 
+// The runtime has promised to keep these two (go.dev/issue/67401).
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
+
 //go:nosplit
 //go:norace
 func (t *thread) run() {
-	unscheduled.Enter()
+	entersyscallblock()
 	t.loop()
-	unscheduled.Leave()
+	exitsyscall()
 	runtime.KeepAlive(t) // The collector does not look into loop's frame.
 }
 
@@ -110,36 +116,36 @@ const sendFlags = syscall.MSG_NOSIGNAL | syscall.MSG_DONTWAIT
 //go:noinline
 func (t *thread) loop() {
 	for closed := false; !closed; {
-		rests := unscheduled.Load(&t.rests)
+		rests := load(&t.rests)
 		_, _, interrupted := syscall.RawSyscall6(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t.nap)), 0, 0, 0, 0, 0)
-		due := unscheduled.Load(&t.rests) == rests && interrupted == 0
+		due := load(&t.rests) == rests && interrupted == 0
 		if due {
-			unscheduled.Store(&t.flashes, t.flashes+1)
+			store(&t.flashes, t.flashes+1)
 		}
-		closed = unscheduled.Load(&t.closed) != 0
-		for i := range min(unscheduled.Load(&t.used), mostSockets) {
-			socket := unscheduled.Load(&t.sockets[i])
+		closed = load(&t.closed) != 0
+		for i := range min(load(&t.used), mostSockets) {
+			socket := load(&t.sockets[i])
 			if socket == 0 {
 				continue
 			}
 			switch fd, s := uintptr(socket&^endedBit-1), t.stocks[i]; {
 			case socket&endedBit != 0 || closed:
-				unscheduled.Store(&t.sockets[i], 0)
+				store(&t.sockets[i], 0)
 				syscall.RawSyscall6(syscall.SYS_CLOSE, fd, 0, 0, 0, 0, 0)
 			case s != nil:
-				asked := unscheduled.Load(&s.asked)
+				asked := load(&s.asked)
 				if !due && asked == s.obeyed {
 					continue
 				}
 				s.obeyed = asked
 				// A flash takes two calls at the end of the ring.
-				for left := min(unscheduled.Load(&s.filled)-s.sent, unscheduled.Load(&s.flashBytes)); left > 0; {
+				for left := min(load(&s.filled)-s.sent, load(&s.flashBytes)); left > 0; {
 					at := s.sent % stockBytes
 					n, _, failed := syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&s.ring[at])), uintptr(min(left, stockBytes-at)), sendFlags, 0, 0)
 					if failed != 0 {
 						break
 					}
-					unscheduled.Store(&s.sent, s.sent+uint32(n))
+					store(&s.sent, s.sent+uint32(n))
 					left -= uint32(n)
 				}
 			case due:

@@ -46,5 +46,5 @@ If releases do not go when the horizon moves, the first line is 21; 164. Takers 
 
 A loser waits for the rest of one round and all of the next, which is about eight commits. That follows from the promise that a hold is gone for any command that starts after its time.
 
-A release whose own marks are in a winner's way in another slot waits until its time is nearly up, which is usually 150 ms, and the pool's takers with it.
+A release whose own marks are in a winner's way in another slot waits until the round's limit, which is 150 to 700 ms by the time that commits take, and the pool's takers with it.
 Where the pool or its claims are watched, sweeps still come every 40 ms, so slow rounds are spoiled by them.

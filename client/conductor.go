@@ -176,6 +176,7 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 	}
 	d.mu.Unlock()
 
+	inform(u, &outlook)
 	var held *stepCall
 	lastHeld := &held
 	for i := range steps {
@@ -186,7 +187,7 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 		}
 	}
 	// The request that it waits for may need its pass.
-	if parks := u != nil && usher(u, &outlook, held); ends || parks {
+	if parks := held != nil && u.Admit(outlook, held.admit); ends || parks {
 		d.client.conductors.queue.leave(b, d, how)
 	}
 	if ends {

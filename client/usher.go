@@ -23,15 +23,14 @@ type Usher interface {
 // reviewSpansEvery is how often an Usher is asked that.
 const reviewSpansEvery = 20 * time.Millisecond
 
-// usher sends the steps that an Outlook holds, if and when they are admitted. Held is the first of those, or nil.
-func usher(u Usher, o *basket.Outlook, held *stepCall) (parks bool) {
+// inform comes before the steps of an Outlook start, since their replies may bring the next.
+func inform(u Usher, o *basket.Outlook) {
 	if o.HeldUp {
 		u.HeldUp()
 	}
 	if o.Reopens {
 		u.Reopens()
 	}
-	return held != nil && u.Admit(*o, held.admit)
 }
 
 // admitted starts or ends a step that was held, and those behind it.

@@ -159,16 +159,22 @@ func TestABasketThatReliesOnAPoolsClaimsDoesNotTryAgainAfterALaterRelease(t *tes
 }
 
 func TestABasketWaitsWithItsMarksOnlyWhileTheEarlierOnesAreMarking(t *testing.T) {
-	p := new(scriptedSequence).takers(t, 2)
-	for _, taker := range p {
-		taker.expect(t, admission.Send, basket.Marking, 1)
-		taker.Yield()
+	startsAgain := func(p *admission.Place) admission.Wakes {
+		_, wakes := p.Start()
+		return wakes
 	}
-	p[1].expect(t, admission.Wait, basket.Committing, 0)
-	if wakes := p[0].Reopen(); !slices.Contains(wakes, p[1].Place) {
-		t.Error("it goes on waiting for a basket that is held up")
+	for _, goesBack := range []func(*admission.Place) admission.Wakes{(*admission.Place).Reopen, startsAgain} {
+		p := new(scriptedSequence).takers(t, 2)
+		for _, taker := range p {
+			taker.expect(t, admission.Send, basket.Marking, 1)
+			taker.Yield()
+		}
+		p[1].expect(t, admission.Wait, basket.Committing, 0)
+		if !slices.Contains(goesBack(p[0].Place), p[1].Place) {
+			t.Error("it goes on waiting for a basket that has no marks")
+		}
+		p[1].expect(t, admission.Restart, basket.Committing, 0)
 	}
-	p[1].expect(t, admission.Restart, basket.Committing, 0)
 }
 
 func TestAReleaseWaitsForTheChecksOfItsSlotOnlyIfItEndsAClaim(t *testing.T) {

@@ -176,7 +176,7 @@ func (o *pipedOrder) resume() {
 		o.caller.do(o.words, timeout, o.ended)
 	default:
 		request, several, _ := basket.ParseAny(o.args())
-		request.Stepwise, request.Behind, o.verdict = o.request.Stepwise, o.place.Behind(), admission.Send
+		request.Behind, o.verdict = o.place.Behind(), admission.Send
 		request.Waited = o.now - o.sent
 		o.caller.conduct(request, several, o, timeout, o.ended)
 		o.after(o.slowAfter(), o.HeldUp)

@@ -187,17 +187,17 @@ func (p *Place) MayStart() bool { return p.mustLeave() == nil && p.mustSettle() 
 
 // Start reports that of any command. If not, the command is woken later.
 func (p *Place) Start() (starts bool, _ Wakes) {
+	wakes := p.Reopen() // Its last try may have ended without a verdict.
 	if p.outwaits(p.mustLeave()) || p.sleepsOn(p.mustSettle()) {
-		return false, nil
+		return false, wakes
 	}
 	for st, others := range p.stakes {
 		if st.mustPark(others) {
 			others.lane.park(p)
-			return false, nil
+			return false, wakes
 		}
 	}
 	p.phase, p.behind = running, 0
-	var wakes Wakes
 	for st, others := range p.stakes {
 		st.mayPass, st.mayFail, st.sawRelease, st.least, st.startedLate = false, false, false, unknownLeft, st.passed
 		p.behind, wakes = max(p.behind, st.rivalsAhead(others)), st.beginBurst(others, wakes)

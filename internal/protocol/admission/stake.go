@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"slices"
-
 	"github.com/zeebo/xxh3"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -57,7 +55,7 @@ func stakeOfUse(u Use) stake {
 	return stake{key: u.key, role: roles[u.access], endsClaim: roles[u.access] == releases}
 }
 
-// JoinSpan takes in a request across slots, and makes it Stepwise if others may overlap it.
+// JoinSpan takes in a request across slots.
 func (s *Sequence) JoinSpan(p *Place, r *basket.Request) {
 	s.begin(p, true)
 	add := func(key []byte, st stake) {
@@ -87,10 +85,6 @@ func (s *Sequence) JoinSpan(p *Place, r *basket.Request) {
 			st.role = needsSlot // A resize does not name its pool.
 		}
 		add(c.Key, st)
-	}
-	for st, others := range p.stakes {
-		isWritten := func(own stake) bool { return own.key == st.key && own.role == writes }
-		r.Stepwise = r.Stepwise || p.isBasket && (st.heedsReleases() || st.role == checks && !slices.ContainsFunc(others.own(), isWritten))
 	}
 }
 

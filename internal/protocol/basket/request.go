@@ -132,8 +132,6 @@ type Request struct {
 	Ensembles int
 	// LastLoss is the generation in which, by the name that its sender has for the cluster, data was last given up.
 	LastLoss uint32
-	// Stepwise is set if its sender must see an Outlook before the request is committed or refused.
-	Stepwise bool
 	// Behind is how many of its sender's requests should be ahead of it, if they all come to wait together.
 	Behind uint64
 	// Waited is for how long its sender had had it when its Coordinator started.

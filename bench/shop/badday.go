@@ -86,16 +86,16 @@ func (o *options) badDay(ctx context.Context) error {
 			return err
 		}
 	}
-	fmt.Printf("%d demands are missed, and one is not tested: that a seller's flood or quota leaves the others alone.\n", d.missed)
+	fmt.Printf("%d demands are missed.\n", d.missed)
 	return nil
 }
 
 // allParts is the whole day.
-const allParts = "calm,peak,hot,zone,reboot,power"
+const allParts = "calm,rival,hot,peak,zone,reboot,power"
 
 func (d *day) choose(names string) ([]func(context.Context) error, error) {
-	byName := map[string]func(context.Context) error{"calm": d.sellCalmly, "peak": d.findThePeak, "hot": d.heatOneLeader,
-		"zone": d.loseAZone, "reboot": d.reboot, "power": d.cutThePower}
+	byName := map[string]func(context.Context) error{"calm": d.sellCalmly, "rival": d.sellBesideARival, "hot": d.heatOneLeader,
+		"peak": d.findThePeak, "zone": d.loseAZone, "reboot": d.reboot, "power": d.cutThePower}
 	parts := []func(context.Context) error{d.stock}
 	for name := range strings.SplitSeq(names, ",") {
 		if byName[name] == nil {
@@ -220,17 +220,21 @@ func (d *day) loseAZone(ctx context.Context) error {
 	r, err := d.sell(ctx, d.rates[0], func() {
 		time.AfterFunc(d.options.length/2, func() { d.isCut[lostZone].Store(true) })
 	})
-	overloaded := 0
-	for kind, n := range r.Errors {
-		if strings.Contains(kind, "overloaded") || strings.Contains(kind, "too many calls") {
-			overloaded += n
-		}
-	}
 	if err == nil {
+		overloaded := r.errorsWith("overloaded") + r.errorsWith("too many calls")
 		d.judge("a zone is lost", r.LongestWait <= 2000 && overloaded+r.Unanswered == 0,
 			"the longest wait is %.0f ms, of 2000; %d refused as overload; %d unanswered", r.LongestWait, overloaded, r.Unanswered)
 	}
 	return err
+}
+
+func (r report) errorsWith(text string) (count int) {
+	for kind, n := range r.Errors {
+		if strings.Contains(kind, text) {
+			count += n
+		}
+	}
+	return count
 }
 
 // reboot follows the loss of the zone by at least the time of an audit, which is longer than healAfter.

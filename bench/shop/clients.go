@@ -25,15 +25,15 @@ var dialers = map[string]func(ctx context.Context, c *cluster) (sender, error){
 	"go":      dialGo,
 	"ioredis": dialIoredis,
 	"rueidis": func(ctx context.Context, c *cluster) (sender, error) {
-		return dialRueidis(ctx, rueidis.ClientOption{InitAddress: []string{c.gateway}})
+		return dialRueidis(ctx, rueidis.ClientOption{InitAddress: []string{c.gateway}, Password: c.login.Password})
 	},
 	"rueidis-pool": func(ctx context.Context, c *cluster) (sender, error) {
-		return dialRueidis(ctx, rueidis.ClientOption{InitAddress: []string{c.gateway}, DisableAutoPipelining: true, BlockingPoolSize: 512})
+		return dialRueidis(ctx, rueidis.ClientOption{InitAddress: []string{c.gateway}, Password: c.login.Password, DisableAutoPipelining: true, BlockingPoolSize: 512})
 	},
 }
 
 func dialGo(ctx context.Context, c *cluster) (sender, error) {
-	tutti, err := client.Dial(ctx, client.Options{Addrs: []string{c.node}})
+	tutti, err := client.Dial(ctx, client.Options{Addrs: []string{c.node}, TLS: c.login.TLS, Password: c.login.Password})
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ type relay struct {
 
 func dialIoredis(ctx context.Context, c *cluster) (sender, error) {
 	node := exec.CommandContext(ctx, "node", c.relay, c.gateway)
-	node.Stderr = os.Stderr
+	node.Env, node.Stderr = append(os.Environ(), "TUTTI_PASSWORD="+c.login.Password), os.Stderr
 	in, inErr := node.StdinPipe()
 	out, outErr := node.StdoutPipe()
 	if err := errors.Join(inErr, outErr, node.Start()); err != nil {

@@ -11,6 +11,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/redis/rueidis"
+
+	"github.com/brightgate/tutti/internal/network/auth"
 )
 
 // A cluster is `tutti dev` on cores of its own. Nothing here depends on the binary's release.
@@ -20,6 +24,8 @@ type cluster struct {
 	gateways []string
 	// gateway is the one that a sender is to use.
 	gateway string
+	// login is zero unless the cluster has credentials. Its gateways take the password without TLS.
+	login auth.Client
 	// relay is the path of relay.js.
 	relay string
 	cores map[string]bool
@@ -33,6 +39,11 @@ func newCluster(o *options) *cluster {
 		c.cores[fmt.Sprint("cpu", core)] = true
 	}
 	return c
+}
+
+// dialOffice returns a client for all but the orders.
+func (c *cluster) dialOffice() (rueidis.Client, error) {
+	return rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{c.gateway}, Password: c.login.Password, ForceSingleClient: true})
 }
 
 // dial returns a sender that has a client of the given kind for each gateway, and uses them in turn.

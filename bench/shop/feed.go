@@ -45,7 +45,7 @@ func (o *options) startFeed(ctx context.Context, c *cluster, sale string) (*feed
 	}
 	err := f.tutti("add", sale, "--prefix", sale+prefix, "--max-memory", "256MiB")
 	if err == nil {
-		f.client, err = rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{c.gateway}, ForceSingleClient: true})
+		f.client, err = c.dialOffice()
 	}
 	if err == nil {
 		err = f.client.Do(ctx, f.client.B().XgroupCreate().Key("feed:"+sale).Group("shop").Id("$").Build()).Error()

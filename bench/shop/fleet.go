@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/network/auth"
 )
 
 const fleetNodes, fleetGateways = 15, 3
@@ -49,6 +50,7 @@ func startFleet(ctx context.Context, o *options, z *zones, initArgs ...string) (
 		addrs = append(addrs, f.addrOf(i))
 	}
 	f.node = strings.Join(addrs, ",")
+	err = f.tutti(ctx, 0, "certs", "--dir", f.credentials(), "--hosts", hostIn(0)+","+hostIn(1)+","+hostIn(2)).Run()
 	for i := range f.nodes {
 		err = errors.Join(err, f.start(ctx, i))
 	}
@@ -63,28 +65,46 @@ func startFleet(ctx context.Context, o *options, z *zones, initArgs ...string) (
 }
 
 func (f *fleet) found(ctx context.Context, initArgs []string) error {
-	said, err := f.tutti(ctx, 0, append([]string{"init", "--addr", f.addrOf(0), "--expect", strconv.Itoa(fleetNodes)}, initArgs...)...).CombinedOutput()
+	all := f.node
+	f.node = f.addrOf(0)
+	said, err := f.operate(ctx, append([]string{"init", "--expect", strconv.Itoa(fleetNodes)}, initArgs...)...)
 	if err != nil {
-		return fmt.Errorf("init: %w: %s", err, said)
+		return err
 	}
-	f.node = string(regexp.MustCompile(`\S+@`).Find(said)) + f.node
-	if said, err = f.tutti(ctx, 0, "status", "--addr", f.node, "--healthy", "--wait", "2m").CombinedOutput(); err != nil {
-		return fmt.Errorf("status: %w: %s", err, said)
+	f.node = regexp.MustCompile(`\S+@`).FindString(said) + all
+	if _, err = f.operate(ctx, "status", "--healthy", "--wait", "2m"); err != nil {
+		return err
+	}
+	authority, password := auth.ClientFiles(f.credentials(), auth.Write)
+	if f.login, err = auth.LoadClient(authority, password); err != nil {
+		return err
 	}
 	f.gateways = nil
 	for i := range fleetGateways {
 		f.gateways = append(f.gateways, fmt.Sprint("127.0.0.1:", f.options.port+i))
-		gateway := f.tutti(ctx, 0, "gateway", "--addr", f.node, "--listen", f.gateways[i])
+		gateway := f.tutti(ctx, 0, "gateway", "--addr", f.node, "--listen", f.gateways[i], "--ca", authority)
 		if err := gateway.Start(); err != nil {
 			return err
 		}
 		go gateway.Wait()
 	}
 	sleep(ctx, f.options.settle)
-	if f.probe, err = client.Dial(ctx, client.Options{Addrs: []string{f.node}, Timeout: time.Second}); err == nil {
+	if f.probe, err = client.Dial(ctx, client.Options{Addrs: []string{f.node}, TLS: f.login.TLS, Password: f.login.Password, Timeout: time.Second}); err == nil {
 		context.AfterFunc(ctx, func() { f.probe.Close() })
 	}
 	return err
+}
+
+func (f *fleet) credentials() string { return filepath.Join(f.dir, "credentials") }
+
+// operate runs an operator's command, and returns what that has printed.
+func (f *fleet) operate(ctx context.Context, args ...string) (string, error) {
+	authority, password := auth.ClientFiles(f.credentials(), auth.Admin)
+	said, err := f.tutti(ctx, 0, append(args, "--addr", f.node, "--ca", authority, "--password-file", password)...).Output()
+	if exit, failed := errors.AsType[*exec.ExitError](err); failed {
+		err = fmt.Errorf("%s: %w: %s%s", args[0], err, said, exit.Stderr)
+	}
+	return string(said), err
 }
 
 func (f *fleet) tutti(ctx context.Context, zone int, args ...string) *exec.Cmd {
@@ -97,7 +117,7 @@ func (f *fleet) tutti(ctx context.Context, zone int, args ...string) *exec.Cmd {
 func (f *fleet) start(ctx context.Context, node int) error {
 	zone, name := node%len(zoneNames), fmt.Sprint("n", node)
 	cmd := f.tutti(ctx, zone, "serve", "--name", name, "--zone", zoneNames[zone:zone+1], "--data", filepath.Join(f.dir, name),
-		"--listen", f.addrOf(node), "--join", f.node, "--memory-limit", "4GiB", "--insecure")
+		"--listen", f.addrOf(node), "--join", f.node, "--memory-limit", "4GiB", "--credentials", f.credentials())
 	// On machines of their own, the nodes would not each have all the cores.
 	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", max(2, len(f.options.serverCores)/4)))
 	err := cmd.Start()

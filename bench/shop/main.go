@@ -17,8 +17,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/redis/rueidis"
-
 	"github.com/brightgate/tutti/bench/cores"
 )
 
@@ -139,7 +137,7 @@ func (o *options) try(ctx context.Context, name string) error {
 func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, atOpening func()) (r report, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	office, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{c.gateway}, ForceSingleClient: true})
+	office, err := c.dialOffice()
 	if err != nil {
 		return r, err
 	}

@@ -3,7 +3,7 @@
 import { createInterface } from "node:readline";
 import { Redis } from "ioredis";
 
-const redis = new Redis(process.argv[2]);
+const redis = new Redis(process.argv[2], { password: process.env.TUTTI_PASSWORD });
 let output = "";
 
 /** @param {string} line */

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/brightgate/tutti/internal/protocol/bulk"
@@ -24,6 +25,8 @@ type sheet struct {
 	// key and value are columns. Width is how many there are, and hasHeader is set if they have names.
 	key, value, width int
 	hasHeader         bool
+	// spaced is set if the header has a space after a separator, so that the rows' are no part of their cells.
+	spaced bool
 }
 
 const (
@@ -42,11 +45,13 @@ func sheetOf(start []byte) (sheet, error) {
 			if key >= 0 && value >= 0 && (slices.Contains(cells[key+1:], "key") || slices.Contains(cells[value+1:], "value")) {
 				return sheet{}, &lineError{i + 1, errors.New("two columns have the same name")}
 			} else if key >= 0 && value >= 0 {
-				return sheet{comma, i + 1, key, value, len(cells), true}, nil
+				return sheet{comma, i + 1, key, value, len(cells), true, comma != '\t' && strings.Contains(line, string(comma)+" ")}, nil
 			}
 		}
 	}
-	first := slices.IndexFunc(lines, func(line string) bool { return strings.Trim(line, separators+" \r") != "" })
+	first := slices.IndexFunc(lines, func(line string) bool {
+		return strings.Trim(line, separators+" \r") != "" && !strings.HasPrefix(line, "sep=") // That is a hint for Excel.
+	})
 	if first < 0 {
 		return sheet{}, errNoKeys
 	}
@@ -54,6 +59,9 @@ func sheetOf(start []byte) (sheet, error) {
 	at := firstSeparator.FindStringSubmatch(lines[first])
 	if at == nil {
 		return sheet{}, &lineError{first + 1, errors.New("it has one column; give a key and a value in each row, with the header key,value")}
+	}
+	if strings.HasPrefix(lines[first], at[0]+" ") {
+		return sheet{}, &lineError{first + 1, fmt.Errorf(`a space follows the separator; if it is no part of the values, start the file with "key%s value"`, at[1])}
 	}
 	return sheet{comma: rune(at[1][0]), skipped: first, value: 1, width: 2}, nil
 }
@@ -66,7 +74,7 @@ var (
 
 func cellsOf(line string, comma rune) []string {
 	rows := csv.NewReader(strings.NewReader(line))
-	rows.Comma, rows.LazyQuotes = comma, true
+	rows.Comma, rows.LazyQuotes, rows.TrimLeadingSpace = comma, true, comma != '\t'
 	cells, _ := rows.Read()
 	for i := range cells {
 		cells[i] = strings.TrimSpace(cells[i])
@@ -93,7 +101,7 @@ func (s *Show) readCSV(in *bufio.Reader, prefix *string) error {
 	// A quote that is never closed would otherwise make one row of all the rest.
 	bounded := &io.LimitedReader{R: in}
 	rows := csv.NewReader(bounded)
-	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = layout.comma, -1, true
+	rows.Comma, rows.TrimLeadingSpace, rows.FieldsPerRecord, rows.ReuseRecord = layout.comma, layout.spaced, -1, true
 	var first bulk.Item
 	for last := layout.skipped; ; {
 		bounded.N = longestLine
@@ -164,6 +172,8 @@ func (layout sheet) itemOf(cells []string, prefix *string) (item bulk.Item, err 
 		return item, errors.New("its key is empty")
 	case key != strings.TrimSpace(key):
 		return item, fmt.Errorf("the key %q begins or ends with a space", key)
+	case strings.ContainsFunc(key, unicode.IsControl):
+		return item, fmt.Errorf("the key %q has a control character", key)
 	case strings.EqualFold(key, "key") && strings.EqualFold(strings.TrimSpace(value), "value"):
 		return item, errors.New("it is a header, in the middle of the file")
 	case prefix != nil && !strings.HasPrefix(key, *prefix):

@@ -35,6 +35,8 @@ func TestACSVFileIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 	const usual = "e1:* e1:a=x e1:b=007"
 	for file, want := range map[string]string{
 		"key,value\ne1:a,x\ne1:b,007\n":                                      usual,
+		"key, value\ne1:a, x\ne1:b, \"007\"\n":                               usual,
+		"sep=;\ne1:a;x\ne1:b;007\n":                                          usual,
 		"e1:a,x\ne1:b,007":                                                   usual,
 		"\ufeffKey;Value\r\ne1:a;x\r\n;\r\n\r\ne1:b;007\r\n":                 usual,
 		"key,value\re1:a,x\re1:b,007\r":                                      usual,
@@ -46,6 +48,7 @@ func TestACSVFileIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 
 		"":                                    "the file has no keys",
 		"key,value\n":                         "the file has no keys",
+		"e1:a, x\n":                           "line 1: a space follows",
 		"e1:a\n":                              "line 1: it has one column",
 		"Seat,Status\ne1:a,x\n":               `line 1: "Seat" may be a heading`,
 		"key,value,value\n":                   "line 1: two columns",
@@ -58,7 +61,7 @@ func TestACSVFileIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		"key,value\ne1:a,x\ne1:b,y\ne1:a,x\n": `line 4: the key "e1:a" is on line 2 too`,
 		"key,value\ne1:a,x\nkey,value\n":      "line 3: it is a header",
 
-		"key,value\n\x00tutti\x00horizon,x\n":                "line 2: the key is one that Tutti reserves",
+		"key,value\n\x00tutti\x00horizon,x\n":                `line 2: the key "\x00tutti\x00horizon" has a control`,
 		"key,value\n" + strings.Repeat("k", 1025) + ",x\n":   "line 2: a key may have at most",
 		"key,value\na," + strings.Repeat("v", 1<<20+1):       "line 2: a value may have at most",
 		"key,value\na,\"" + strings.Repeat("v,v\n", 2<<20+1): "line 2: it is too long",
@@ -90,6 +93,7 @@ func TestABadLineOfAnExportGetsItsNumberAndCause(t *testing.T) {
 		`{"type":"string","key":"e1:b","value":"y","left_us":-1}`:                     `line 4: it may have one of "left_us"`,
 		`{"type":"string","key":"e1:b","value":"y","reserve":9}`:                      "line 4: only a guarded string with a timer",
 		`{"type":"string","key":"e1:{p}","value":"y"}`:                                `line 4: the key "e1:{p}" is on line 2 too`,
+		`{"type":"pool","key":"\u0000tutti\u0000horizon","capacity":1}`:               "line 4: the key is one that Tutti reserves",
 		`{"type":"list","key":"e1:b"}`:                                                `line 4: its type is "list"`,
 		`{"type":"pool","key":"e1:b"}`:                                                `line 4: it has no "capacity"`,
 		`{"type":"pool","key":"e1:b","capacity":1,"value":"y"}`:                       "line 4: it has a field that no pool has",

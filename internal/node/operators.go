@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/brightgate/tutti/internal/base/metric"
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/transport"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -82,18 +83,19 @@ func Doubts(n *Node) ([]quorum.EnsembleID, []participant.Orphan) {
 	return core.Doubts(n.core)
 }
 
-// Run submits an op to an ensemble, even if it is closed, and waits for its outcome.
+// Run submits an op to an ensemble that has slots, even if it is closed, and waits for its outcome. It takes its turn as a client's would.
 func (n *Node) Run(ctx context.Context, id quorum.EnsembleID, op kv.Op) (kv.Outcome, error) {
-	var outcome kv.Outcome
-	if err := n.await(ctx, func(done func(error)) {
-		n.core.LaneOf(id).Submit(core.Submission{Ensemble: id, Request: &kv.Request{Op: op, Pass: kv.Pass{Early: true}, Finish: func(o kv.Outcome, _ quorum.NodeID) {
-			outcome = o
-			done(nil)
-		}}})
-	}); err != nil {
-		return kv.Unknown, err
+	outcome := make(chan kv.Outcome, 1)
+	first, _ := slot.Range(int(id), n.Ensembles())
+	n.Submit([]*kv.Request{{Op: op, Slot: first, Pass: kv.Pass{Early: true}, Finish: func(o kv.Outcome, _ quorum.NodeID) { outcome <- o }}})
+	select {
+	case o := <-outcome:
+		return o, nil
+	case <-ctx.Done():
+		return kv.Unknown, ctx.Err()
+	case <-n.closing.Done():
+		return kv.Unknown, ErrClosed
 	}
-	return outcome, nil
 }
 
 // await starts something under the locks of all the lanes, and waits for it to be done.

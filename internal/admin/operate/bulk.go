@@ -7,14 +7,12 @@ import (
 	"io"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/backup"
-	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/bulk"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
@@ -39,13 +37,7 @@ func (o Operator) newWalk(ctx context.Context) (*walk, error) {
 
 func (w *walk) Ensembles() int { return w.cluster.Ensembles }
 
-// Do rests for as long as the order took, so a busy cluster gets fewer.
-func (w *walk) Do(order bulk.Order) (bulk.Answer, error) {
-	began := time.Now()
-	a, err := w.cluster.Order(w.ctx, order)
-	wait.For(w.ctx, min(time.Since(began), 100*time.Millisecond))
-	return a, err
-}
+func (w *walk) Do(order bulk.Order) (bulk.Answer, error) { return w.cluster.Order(w.ctx, order) }
 
 // Each starts no more ensembles after an error.
 func (w *walk) Each(task bulk.Task, do func(ensemble int) error) error {

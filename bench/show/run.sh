@@ -5,14 +5,15 @@
 #
 # SECONDS is how long the sale lasts, which must cover all three. A small show goes round again until the time is nearly up.
 # SERVER_CPUS, LOAD_CPUS and COMMAND_CPUS are for taskset, and DEV has more arguments for tutti dev.
+# The commands' files are in memory, as if on another machine: writing them to the nodes' disk would hold up its syncs.
 set -euo pipefail
 tutti=$(realpath "$1") shop=$(realpath "$2") seats=$3 seconds=$4 rate=${5:-2000}
 all=0-$(($(nproc --all) - 1))
-dir=$(mktemp -d)
+data=$(mktemp -d) dir=$(mktemp -d -p /dev/shm)
 cd "$dir"
-export XDG_STATE_HOME=$dir TUTTI_ADDR=127.0.0.1:12001
-trap 'kill -INT $dev; wait; rm -rf "$dir"' EXIT
-taskset -c "${SERVER_CPUS:-$all}" "$tutti" dev --dir data --port 12001 --gateway 127.0.0.1:12000 ${DEV:-} >dev.log 2>&1 &
+export XDG_STATE_HOME=$dir TMPDIR=$dir TUTTI_ADDR=127.0.0.1:12001
+trap 'kill -INT $dev; wait; rm -rf "$dir" "$data"' EXIT
+taskset -c "${SERVER_CPUS:-$all}" "$tutti" dev --dir "$data" --port 12001 --gateway 127.0.0.1:12000 ${DEV:-} >dev.log 2>&1 &
 dev=$!
 
 # One key in twenty is a hold, and one in twenty a claim of a pool.

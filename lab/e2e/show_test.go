@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,15 +33,20 @@ type staged struct {
 
 const stagedSeats = 3000
 
+// resent has requests whose replies are saved, with the prefix and without it.
+var resent = []string{"CAS.DO e1:sale KEEP 900000 IFVER e1:{x}1 0 IFVER e1:{y}1 0 SET elsewhere1 x", "CAS.DO sale KEEP 900000 IFVER e1:{x}1 0 IFVER e1:{y}1 0 SET elsewhere2 x",
+	"CAS.DO e1:{x}sale KEEP 900000 IFVER e1:{x}1 0 IFVER e1:{y}1 0 SET elsewhere3 x", "CAS.DO e1:{x}one KEEP 900000 IFVER e1:{x}1 0 SET elsewhere{x} x"}
+
 func startStaged(t *testing.T) staged {
 	t.Parallel()
 	s := staged{fed: fed{Cluster: devtest.Start(t, devcluster.Config{Nodes: 3, Ensembles: 8}), t: t, ctx: devtest.Context(t)}}
 	s.connect()
-	fill := []string{"SET other free", "SET e1:plain x", "SET e1:date x PXAT 4000000000000", "SET \"e1:\\xff\" \"\\x00\\xfe\"",
+	fill := []string{"SET other free", "SET spare x", "SET e1:plain x", "SET e1:date x PXAT 4000000000000", "SET \"e1:\\xff\" \"\\x00\\xfe\"",
 		"CAS.DO req:1 SET e1:{r}reserved x PX 900000 RESERVE 100", "POOL.SET e1:{ga} 400", "POOL.SET e1:{empty} 5",
 		// Claims outside the prefix, a pool outside it, a pool that a take has made, and one that is over its capacity.
 		"POOL.TAKE e1:{ga} order:{ga}1 3", "POOL.SET shared{s} 10", "POOL.TAKE shared{s} e1:{s}c 4", "POOL.TAKE shared{s} e2:{s}c 5",
 		"POOL.TAKE e1:{ann} e1:{ann}1 2 OF 6", "POOL.SET e1:{vip} 9", "POOL.TAKE e1:{vip} e1:{vip}1 9", "POOL.SET e1:{vip} 0"}
+	fill = append(fill, resent...)
 	for i := range stagedSeats {
 		fill = append(fill, fmt.Sprintf("CAS.SET e1:{row%d}:%d 0 fan%d%s", i/50, i, i, []string{"", " PX 900000"}[i%2]))
 	}
@@ -159,6 +166,10 @@ func (s staged) expectClosed() {
 	if reply := s.do("MULTI", "GET e1:absent", "EXEC"); !strings.Contains(reply, "PREFIXCLOSED") {
 		s.t.Errorf("a transaction gives %s", reply)
 	}
+	for _, request := range resent {
+		s.expect(request, "[1 ")
+		s.expect("CAS.CANCEL "+strings.Fields(request)[1], "[1 ")
+	}
 	s.expect("GET other", "free")
 	s.expect("GET other2", "<nil>")
 	s.expect("SCAN 0 MATCH other*", "[")
@@ -210,7 +221,7 @@ func TestAPrefixStaysClosedUntilItsDeleteOrImportHasFinished(t *testing.T) {
 	s.expectClosed()
 	s.fails("import "+s.file, "closed for another delete")
 	s.fails("delete --prefix e1 --yes", "closed for another delete")
-	s.says("delete --prefix e2: --yes", "Deleted 1 key")
+	s.says("delete --prefix spare --yes", "Deleted 1 key")
 	s.says("delete --prefix e1: --yes", "Deleted 3,312 keys")
 
 	s.interrupt(true, bulk.Write)
@@ -295,4 +306,73 @@ func TestASubscriberSeesNoHalfShowAndAFeedSeesEveryChange(t *testing.T) {
 	if causes["deleted"] != stagedSeats || causes["set"] != stagedSeats {
 		t.Errorf("the feed has %v", causes)
 	}
+}
+
+func TestAnImportTakesNoHoldForItsSaleAndRevivesNoOtherShowsClaim(t *testing.T) {
+	s := startStaged(t)
+	s.do("PERSIST e1:{ga}1", "POOL.TAKE limit{bob} e1:{bob} 1 OF 6", "POOL.TAKE limit{bob} e2:{bob} 5 OF 6")
+	held := s.file
+	s.file = filepath.Join(t.TempDir(), "later.jsonl")
+	devtest.Must(t, os.WriteFile(s.file, []byte(s.export("e1:")), 0o600))
+	s.tutti("delete --prefix e1: --yes")
+	s.tutti("import " + held)
+	s.fails("import "+s.file, `the key "e1:{ga}1" exists already, with another value, timer or guard`)
+
+	s.tutti("delete --prefix e1: --yes")
+	s.tutti("delete --prefix e2: --yes")
+	s.do("POOL.SET shared{s} 7")
+	s.tutti("import " + s.file)
+	s.expect("POOL.GET shared{s}", "[7 0 4")
+	s.expect("POOL.GET limit{bob}", "[6 0 1")
+
+	// A pool that has gone comes back whole.
+	s.tutti("delete --prefix e1: --yes")
+	s.tutti("delete --prefix shared --yes")
+	s.tutti("import " + s.file)
+	s.expect("POOL.GET shared{s}", "[10 0 9")
+}
+
+func TestAnImportThatFillsTheClusterStaysClosedAndCanBeGivenUp(t *testing.T) {
+	t.Parallel()
+	s := staged{fed: fed{Cluster: devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 8, ServeArgs: []string{"--memory-limit=16MiB"}}), t: t, ctx: devtest.Context(t)}}
+	s.connect()
+	s.do("CAS.SET other 0 held PX 900000")
+	var rows strings.Builder
+	for i := range 30_000 {
+		fmt.Fprintf(&rows, "e1:%d,%01000d\n", i, i)
+	}
+	s.file = filepath.Join(t.TempDir(), "large.csv")
+	devtest.Must(t, os.WriteFile(s.file, []byte(rows.String()), 0o600))
+	s.fails("import "+s.file, "out of memory")
+	s.expect("GET e1:0", "PREFIXCLOSED")
+	s.expect("SET other sold IFEQ held", "OK")
+	s.says("delete --prefix e1: --yes", "is open to clients")
+	s.expect("DBSIZE", "1")
+}
+
+func TestAnExportStopsAtTheFirstSignalThoughNobodyReadsIt(t *testing.T) {
+	s := startStaged(t)
+	export := exec.CommandContext(s.ctx, devtest.Binary(t), "export", s.backUp(), "--prefix", "e1:")
+	out, err := export.StdoutPipe()
+	devtest.Must(t, err)
+	devtest.Must(t, export.Start())
+	_, err = out.Read(make([]byte, 1))
+	devtest.Must(t, err)
+	devtest.Must(t, export.Process.Signal(syscall.SIGTERM))
+	if export.Wait(); export.ProcessState.ExitCode() != 1 {
+		t.Errorf("the export ends with %v", export.ProcessState)
+	}
+}
+
+func TestOnlyAnAdminImportsOrDeletes(t *testing.T) {
+	t.Parallel()
+	credentials, file := newCredentials(t), filepath.Join(t.TempDir(), "seats.csv")
+	s := staged{fed: fed{Cluster: devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 2, Credentials: credentials}), t: t, ctx: devtest.Context(t)}}
+	devtest.Must(t, os.WriteFile(file, []byte("key,value\ne1:a,x\ne1:b,y\n"), 0o600))
+	asWriter := " --password-file " + filepath.Join(credentials, "write.password")
+	s.fails("import "+file+asWriter, "admin")
+	s.says("import "+file, "Imported 2 keys")
+	s.fails("delete --prefix e1: --yes"+asWriter, "admin")
+	s.fails("delete --prefix= --yes", "the prefix is empty")
+	s.says("delete --prefix e1: --yes", "Deleted 2 keys")
 }

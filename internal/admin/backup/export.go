@@ -39,6 +39,8 @@ type Line struct {
 
 	Amount   int64  `json:"amount,omitzero"`
 	Capacity *int64 `json:"capacity,omitzero"`
+	// MakesPool is set for a claim whose pool has no line.
+	MakesPool bool `json:"makes_pool,omitzero"`
 	// Used is the sum of the claims of a claim's pool, if that may be over its capacity.
 	Used    int64 `json:"used,omitzero"`
 	Guarded bool  `json:"guarded,omitzero"`
@@ -99,7 +101,7 @@ func (b *Backup) visitPrefix(ctx context.Context, file int, prefix []byte, visit
 	return each(func(e table.Entry, pool []byte) {
 		if f := pools[string(pool)]; pool != nil && f.wanted {
 			l := lineOf(e)
-			if !e.IsPool() && f.used > f.leastCapacity {
+			if l.MakesPool = !f.hasLine; !e.IsPool() && f.used > f.leastCapacity {
 				l.Used = f.used
 			}
 			visit(l)
@@ -109,7 +111,7 @@ func (b *Backup) visitPrefix(ctx context.Context, file int, prefix []byte, visit
 
 // A family is a pool and its claims.
 type family struct {
-	known, wanted bool
+	known, wanted, hasLine bool
 	// leastCapacity is among the pool's own and those at its takes. An import may have any of them when it meets a claim.
 	used, leastCapacity int64
 }
@@ -123,7 +125,7 @@ func (f family) with(e table.Entry, wanted bool) family {
 	if f.known {
 		capacity = min(capacity, f.leastCapacity)
 	}
-	return family{true, f.wanted || wanted, f.used + claim.Amount, capacity}
+	return family{true, f.wanted || wanted, f.hasLine || e.IsPool(), f.used + claim.Amount, capacity}
 }
 
 // poolOf returns a pool's own key or that of a claim's pool, and otherwise nil.

@@ -75,6 +75,7 @@ func explainJSON(err error) error {
 }
 
 func (s *Show) begin(l *Line, expected *string) (err error) {
+	s.Cluster = l.Cluster
 	switch s.Prefix, err = either("prefix", l.Prefix, l.PrefixBase64); {
 	case l.Type != "export":
 		return errors.New(`the first line must have the type "export"`)
@@ -119,7 +120,7 @@ func (s *Show) addLine(l *Line, number int) error {
 
 // itemOf is the reverse of lineOf.
 func itemOf(l *Line) (item bulk.Item, err error) {
-	hasValue, hasPool := l.Value != nil || l.ValueBase64 != nil || l.Guarded, l.Pool != nil || l.PoolBase64 != nil || l.Amount != 0 || l.Used != 0
+	hasValue, hasPool := l.Value != nil || l.ValueBase64 != nil || l.Guarded, l.Pool != nil || l.PoolBase64 != nil || l.Amount != 0 || l.Used != 0 || l.MakesPool
 	if item.Key, err = either("key", l.Key, l.KeyBase64); l.Type != "string" && l.Type != "pool" && l.Type != "claim" {
 		return item, fmt.Errorf(`its type is %q, and must be "string", "pool" or "claim"`, l.Type)
 	}
@@ -136,7 +137,7 @@ func itemOf(l *Line) (item bulk.Item, err error) {
 	case l.Type == "pool":
 		item.Form, item.Capacity = table.PoolForm, *l.Capacity
 	default:
-		item.Form, item.Capacity, item.Amount, item.Used = table.ClaimForm, *l.Capacity, l.Amount, l.Used
+		item.Form, item.Capacity, item.Amount, item.Used, item.MakesPool = table.ClaimForm, *l.Capacity, l.Amount, l.Used, l.MakesPool
 		item.Pool, err = either("pool", l.Pool, l.PoolBase64)
 	}
 	if item.Guarded, item.Reserve = l.Guarded, l.Reserve; l.Left != 0 {

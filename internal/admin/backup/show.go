@@ -10,6 +10,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/text/encoding/unicode"
@@ -19,6 +20,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/bulk"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A batch of an import ends at so many items or bytes. Other requests wait for the ensemble while it is written.
@@ -30,14 +32,23 @@ type Show struct {
 	kv.Job
 	// Keys counts its items, and Outside those that lack the prefix.
 	Keys, Outside int
+	// Cluster is the one that it was exported from, or empty.
+	Cluster string
 
 	spool *os.File
 	out   *bufio.Writer
 	size  int64
-	// piles has two for each ensemble, of which the second is for durations. Pending is the bytes that they have not spooled yet.
-	piles   [][2]pile
+	// piles has each ensemble's, in the order in which they are written. Pending is the bytes that they have not spooled yet.
+	piles   [][pileCount]pile
 	pending int
 }
+
+const (
+	earlyItems = iota
+	durations
+	outsidePools
+	pileCount
+)
 
 type pile struct {
 	spooled []extent
@@ -60,7 +71,7 @@ func ReadShow(ctx context.Context, file io.Reader, prefix *string, ensembles int
 		return nil, spoolError(err)
 	}
 	_ = os.Remove(spool.Name()) // Where an open file cannot be removed, Close does it.
-	s := &Show{spool: spool, out: bufio.NewWriterSize(spool, blockBytes), piles: make([][2]pile, ensembles)}
+	s := &Show{spool: spool, out: bufio.NewWriterSize(spool, blockBytes), piles: make([][pileCount]pile, ensembles)}
 	text := transform.NewReader(&meteredReader{Reader: file, ctx: ctx, progress: progress}, unicode.BOMOverride(transform.Nop))
 	if err := s.fill(bufio.NewReaderSize(text, blockBytes), prefix); err != nil {
 		s.Close()
@@ -112,9 +123,11 @@ func (s *Show) fill(in *bufio.Reader, prefix *string) error {
 // add takes a checked item, and whether it or its pool lacks the prefix.
 func (s *Show) add(item *bulk.Item, strays bool) {
 	piles := &s.piles[slot.Ensemble(slot.Of(item.Key), len(s.piles))]
-	p := &piles[0]
+	p := &piles[earlyItems]
 	if item.Timer.IsDuration() {
-		p = &piles[1]
+		p = &piles[durations]
+	} else if item.Form == table.PoolForm && strays {
+		p = &piles[outsidePools]
 	}
 	s.pending -= len(p.open.Items)
 	p.open = bulk.Batch{Items: item.Append(p.open.Items), Count: p.open.Count + 1, Strays: p.open.Strays || strays}
@@ -136,19 +149,21 @@ func (s *Show) spoolBatch(p *pile) {
 
 func (s *Show) spoolAll() {
 	for i := range s.piles {
-		s.spoolBatch(&s.piles[i][0])
-		s.spoolBatch(&s.piles[i][1])
+		for j := range pileCount {
+			s.spoolBatch(&s.piles[i][j])
+		}
 	}
 }
 
 // Batches implements bulk.File.
-func (s *Show) Batches(ensemble int, durations bool) iter.Seq2[bulk.Batch, error] {
-	p, from := &s.piles[ensemble][0], 0
-	if durations {
-		p, from = &s.piles[ensemble][1], p.items
-	}
+func (s *Show) Batches(ensemble int, late bool) iter.Seq2[bulk.Batch, error] {
 	return func(yield func(bulk.Batch, error) bool) {
-		for _, e := range p.spooled {
+		piles := &s.piles[ensemble]
+		extents, from := piles[earlyItems].spooled, 0
+		if late {
+			extents, from = slices.Concat(piles[durations].spooled, piles[outsidePools].spooled), piles[earlyItems].items
+		}
+		for _, e := range extents {
 			b := bulk.Batch{From: from, Count: int(e.count), Items: make([]byte, e.bytes), Strays: e.strays}
 			_, err := s.spool.ReadAt(b.Items, e.at)
 			if from += b.Count; !yield(b, err) {
@@ -165,8 +180,8 @@ func (s *Show) finish() error {
 	var digest uint64
 	for ensemble := range s.piles {
 		seen := newSightings()
-		for _, durations := range []bool{false, true} {
-			for batch, err := range s.Batches(ensemble, durations) {
+		for _, late := range []bool{false, true} {
+			for batch, err := range s.Batches(ensemble, late) {
 				if err != nil {
 					return spoolError(err)
 				}

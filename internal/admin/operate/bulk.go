@@ -86,9 +86,10 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 	defer show.Close()
 	o.say("The file is whole: %s, for the prefix %q.", keys(show.Keys), show.Prefix)
 	if show.Outside > 0 {
-		o.say("That includes %s outside the prefix, since a pool comes with all its claims.", keys(show.Outside))
+		o.say("That includes %s outside the prefix, since a pool comes with all its claims. A pool out there that has stayed keeps its capacity and its other claims as they are now.", keys(show.Outside))
 	}
-	same, err := (&bulk.Command{Cluster: w, Job: show.Job, Items: show, Merge: options.Merge}).Import()
+	command := &bulk.Command{Cluster: w, Job: show.Job, Items: show, Merge: options.Merge, Returns: show.Cluster == w.cluster.Cluster.String()}
+	same, err := command.Import()
 	if err != nil {
 		return explainStop(ctx, show.Job, err)
 	}

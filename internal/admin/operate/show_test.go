@@ -46,7 +46,7 @@ func TestAnExportHasOneShowWithItsWholePools(t *testing.T) {
 		`{"type":"export","format":1,"prefix":"e1:"}`,
 		`{"type":"claim","key":"ann:{a}","pool":"e1:{a}","amount":2,"capacity":10}`,
 		`{"type":"claim","key":"bob:{b}","pool":"pool:{b}","amount":1,"capacity":7}`,
-		`{"type":"claim","key":"cy:{c}","pool":"e1:limit:{c}","amount":1,"capacity":6}`,
+		`{"type":"claim","key":"cy:{c}","pool":"e1:limit:{c}","amount":1,"capacity":6,"makes_pool":true}`,
 		`{"type":"claim","key":"e1:{b}","pool":"pool:{b}","amount":3,"capacity":7,"left_us":1}`,
 		`{"type":"pool","key":"e1:{a}","capacity":10}`,
 		`{"type":"pool","key":"pool:{b}","capacity":7}`,

@@ -253,9 +253,10 @@ func (c *Coordinator) end(fate Fate, result Result) {
 	c.closeTicket()
 }
 
-func (r *Ruling) supersedes() bool { return r.Standing == Superseded || r.Standing == Outdated }
+// Supersedes reports whether the ruling is the request's outcome, whatever its parts say.
+func (r *Ruling) Supersedes() bool { return r.Standing == Superseded || r.Standing == Outdated }
 
-// endAs is for a ruling that supersedes.
+// endAs is for a ruling that Supersedes.
 func (c *Coordinator) endAs(r Ruling) {
 	if r.Standing == Outdated {
 		c.end(Unknown, Result{Error: cmp.Or(r.Result.Error, WritesLost)})

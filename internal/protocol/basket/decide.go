@@ -123,7 +123,7 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 	case mayBeForgotten:
 		c.releaseAll()
 		c.end(Unknown, Result{})
-	case ruling.supersedes():
+	case ruling.Supersedes():
 		c.releaseAll()
 		c.endAs(ruling)
 	case c.result.Applied():

@@ -89,7 +89,7 @@ func (c *Coordinator) clausesToCheck(p *part) []int {
 // opened is given the vote of the part that went with the open, if that is not negative.
 func (c *Coordinator) opened(fate Fate, ruling Ruling, part int, vote Vote) {
 	c.mayHaveTicket, c.deferred = fate != Answered || ruling.Standing == Begun, ruling.Standing == Deferred
-	if fate == Answered && ruling.supersedes() {
+	if fate == Answered && ruling.Supersedes() {
 		c.endAs(ruling)
 	}
 	c.decision.Generation, c.decision.LastLoss, c.decision.Ticket = ruling.Generation, ruling.LastLoss, ruling.Ticket

@@ -15,6 +15,8 @@ import (
 type Item struct {
 	kv.Item
 	Line int
+	// MakesPool is set for a claim whose pool ends with its last claim.
+	MakesPool bool
 }
 
 // Check returns why no client could have made the item.
@@ -53,7 +55,8 @@ func (item *Item) Append(b []byte) []byte {
 	if item.Form == 0 {
 		return codec.AppendUint(codec.AppendBool(codec.AppendBytes(b, item.Value), item.Guarded), item.Reserve)
 	}
-	return codec.AppendInt(codec.AppendInt(codec.AppendInt(codec.AppendBytes(b, item.Pool), item.Amount), item.Capacity), item.Used)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendBytes(b, item.Pool), item.Amount), item.Capacity)
+	return codec.AppendBool(codec.AppendInt(b, item.Used), item.MakesPool)
 }
 
 // ReadItem decodes what Append wrote. The result aliases the input.
@@ -62,7 +65,7 @@ func ReadItem(r *codec.Reader) (item Item) {
 	if item.Form == 0 {
 		item.Value, item.Guarded, item.Reserve = r.Bytes(), r.Bool(), int(r.Uint())
 	} else {
-		item.Pool, item.Amount, item.Capacity, item.Used = r.Bytes(), r.Int(), r.Int(), r.Int()
+		item.Pool, item.Amount, item.Capacity, item.Used, item.MakesPool = r.Bytes(), r.Int(), r.Int(), r.Int(), r.Bool()
 	}
 	return item
 }

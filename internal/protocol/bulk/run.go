@@ -31,13 +31,14 @@ type Task string
 
 // File is what an import writes.
 type File interface {
-	// Batches yields an ensemble's items that have durations, or else its others. Their order is the same in every run.
-	Batches(ensemble int, durations bool) iter.Seq2[Batch, error]
+	// Batches yields an ensemble's early items, or else its late ones, in the same order in every run. The late ones are those
+	// with durations, which so lose the least time, and then the pools outside the prefix.
+	Batches(ensemble int, late bool) iter.Seq2[Batch, error]
 }
 
 // A Batch is the items of one write.
 type Batch struct {
-	// From counts the ensemble's earlier items. Those with durations come last, so that they lose the least time.
+	// From counts the ensemble's earlier items.
 	From, Count int
 	Items       []byte
 	// Strays is set if any of them, or its pool, lies outside the prefix.
@@ -54,9 +55,9 @@ type Refusal struct{ error }
 type Command struct {
 	Cluster
 	kv.Job
-	// Items is nil for a delete. Merge lets an import leave other keys under its prefix.
-	Items File
-	Merge bool
+	// Items is nil for a delete. Merge lets an import leave other keys under its prefix, and Returns is as in Order.
+	Items          File
+	Merge, Returns bool
 
 	run uint64
 }
@@ -241,8 +242,8 @@ func (c *Command) check() (same int, err error) {
 	}
 	each := make([]int, c.Ensembles())
 	err = c.Each("compared", func(ensemble int) error {
-		for _, durations := range []bool{false, true} {
-			for batch, err := range c.Items.Batches(ensemble, durations) {
+		for _, late := range []bool{false, true} {
+			for batch, err := range c.Items.Batches(ensemble, late) {
 				var a Answer
 				if err == nil && (batch.Strays || found.Keys()+found.Replies > 0) {
 					a, err = c.order(Order{Verb: Compare, Ensemble: ensemble, Items: batch.Items})
@@ -266,8 +267,8 @@ func (c *Command) check() (same int, err error) {
 	return same, err
 }
 
-func (c *Command) write(ensemble int, durations bool, done int) error {
-	for batch, err := range c.Items.Batches(ensemble, durations) {
+func (c *Command) write(ensemble int, late bool, done int) error {
+	for batch, err := range c.Items.Batches(ensemble, late) {
 		var a Answer
 		if err == nil && batch.From+batch.Count > done {
 			a, err = c.order(Order{Verb: Write, Ensemble: ensemble, From: batch.From, Items: batch.Items})
@@ -297,7 +298,7 @@ func (c *Command) pages(verb Verb, ensemble int, visit func(Answer)) error {
 
 // order gives one in this run's name.
 func (c *Command) order(o Order) (Answer, error) {
-	o.Job, o.Run = c.Job, c.run
+	o.Job, o.Run, o.Returns = c.Job, c.run, c.Returns
 	a, err := c.Do(o)
 	if err == nil && a.Outdated {
 		err = ErrTakenOver

@@ -25,6 +25,8 @@ type Order struct {
 	// From is a cursor of table.Scan, or else how many of the ensemble's items come before Items.
 	From  int    `json:",omitzero"`
 	Items []byte `json:",omitzero"`
+	// Returns is set if the items were exported from this very cluster.
+	Returns bool `json:",omitzero"`
 }
 
 // A Verb is what an Order does.
@@ -213,6 +215,9 @@ func (s *Step) work(tx kv.Raw, held *kv.Closure) bool {
 // put counts all durations from one time, so keys that ended together still do, however many writes they take.
 func (s *Step) put(tx kv.Raw, items []Item, timersFrom elapsed.Time) {
 	for _, item := range items {
+		if s.isOthers(tx, &item) {
+			continue
+		}
 		if item.Timer.IsDuration() {
 			item.Timer = table.Duration(timersFrom + elapsed.Time(min(item.Timer.End(), table.LatestEnd-int64(timersFrom))))
 		}
@@ -224,6 +229,21 @@ func (s *Step) put(tx kv.Raw, items []Item, timersFrom elapsed.Time) {
 			s.Same++
 		}
 	}
+}
+
+// isOthers reports whether an item is to be left out. A file has every claim of a pool outside its prefix, so that the pool can be made
+// whole. But if the pool has stayed here, so have its other claims, and those that are missing have been released. A pool that takes have
+// made may have ended with those, so it counts as having stayed. Any other is not lasting before its own item, which comes last.
+func (s *Step) isOthers(tx kv.Raw, item *Item) bool {
+	switch prefix := s.order.Prefix; {
+	case bytes.HasPrefix(item.Key, prefix):
+		return false
+	case item.Form == table.PoolForm:
+		return tx.IsLastingPool(item.Key)
+	case item.Form != table.ClaimForm || bytes.HasPrefix(item.Pool, prefix):
+		return false
+	}
+	return item.MakesPool && s.order.Returns || tx.IsLastingPool(item.Pool)
 }
 
 // page visits some of the entries that belong to the prefix, until enough says so. A claim does if its pool does, and a mark

@@ -26,12 +26,12 @@ type Item struct {
 
 // These are the reasons for which Put refuses.
 var (
-	errItemDiffers = errors.New("exists already, and holds something else")
+	errItemDiffers = errors.New("exists already, with another value, timer or guard")
 	errNoPool      = errors.New("is a claim, but its pool's key holds something else")
 	errPoolIsShort = errors.New("is a claim, but its pool has too few left")
 )
 
-// Put writes an item with a fresh version. It leaves a key as it is if that has the same content, whatever its timer, and reports so.
+// Put writes an item with a fresh version. It leaves a key as it is if that equals the item, and reports so.
 // It refuses any other key that exists. The caller must check for Blocked first.
 func (r Raw) Put(item *Item) (wasThere bool, err error) {
 	old, present := r.load(item.Key)
@@ -57,16 +57,26 @@ func (r Raw) Put(item *Item) (wasThere bool, err error) {
 	return false, nil
 }
 
+// equals lets only the time differ that a duration has left, and the stored key have a guard that the item lacks. A hold may have
+// the same value as its sale, so it must not pass for that.
 func (item *Item) equals(stored table.Entry) bool {
-	if c := table.ReadClaim(stored); item.Form == table.ClaimForm {
-		return c.Amount == item.Amount && bytes.Equal(c.Pool, item.Pool)
-	}
-	if item.Form == table.PoolForm && stored.IsPool() {
+	shown, _ := stored.Shown()
+	sameTimer := item.Timer.IsDuration() == shown.Expiry.IsDuration() && (item.Timer.IsDuration() || item.Timer.End() == shown.Expiry.End())
+	switch claim := table.ReadClaim(stored); {
+	case item.Form == table.ClaimForm:
+		return sameTimer && claim.Amount == item.Amount && bytes.Equal(claim.Pool, item.Pool)
+	case item.Form == table.PoolForm && stored.IsPool():
 		capacity, lasting := CapacityOf(stored)
 		return lasting && capacity == item.Capacity
 	}
-	shown, _ := stored.Shown()
-	return item.Form == 0 && shown.Kind == table.Plain && bytes.Equal(shown.Value, item.Value)
+	return sameTimer && item.Form == 0 && shown.Kind == table.Plain && bytes.Equal(shown.Value, item.Value) && (stored.Guarded || !item.Guarded)
+}
+
+// IsLastingPool reports whether a key is a pool that has been given a capacity.
+func (r Raw) IsLastingPool(key []byte) bool {
+	stored, _ := r.load(key)
+	stored = stored.Unmarked()
+	return stored.IsPool() && !IsMadeByATake(stored)
 }
 
 // putClaim is a take, since the pool may lie outside the closed prefix, and be in use.

@@ -127,15 +127,21 @@ func (cs *Closures) Find(wanted func(Job) bool) *Job {
 }
 
 // meetsClosure is told of each key that a run uses while any prefix is closed. A write that settles marks passes:
-// its request was prepared on keys that were open, and the job waits for it.
+// its request was prepared on keys that were open, and the job waits for it. No job touches a saved reply, so a resend still gets that.
 func (tx *Txn) meetsClosure(key []byte) {
-	if tx.closedBy == nil && tx.urgency != Settling {
-		tx.closedBy = tx.basis.Closed.Of(key)
+	b := &tx.basis
+	if job := b.Closed.Of(key); job != nil && tx.closedBy == nil && tx.urgency != Settling {
+		if e, _ := b.get(key, 0); e.Kind != table.Saved || b.Horizon.Ends(e) || b.Now.Reaches(e.Expiry.Due()) {
+			tx.closedBy = job
+		}
 	}
 }
 
 // ClosedBy returns a job whose keys the run has used, or nil. The request must then be refused, and show nothing of them.
 func (tx *Txn) ClosedBy() *Job { return tx.closedBy }
+
+// ForgetClosure is for a run that has changed none of those keys, and shows none after all.
+func (tx *Txn) ForgetClosure() { tx.closedBy = nil }
 
 // PassClosures lets an operator's run use closed keys.
 func (r Raw) PassClosures() { r.basis.Closed = nil }

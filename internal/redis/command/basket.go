@@ -98,6 +98,10 @@ func open(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	}
 	var room [128]byte
 	ruling := participant.Open(tx, args[1], &o)
+	if tx.ClosedBy() != nil && ruling.Supersedes() { // A resend gets its saved reply, and has no use for the check.
+		vote = basket.Vote{}
+		tx.ForgetClosure()
+	}
 	if reply := ruling.Append(room[:0]); checks {
 		out.Bulk(vote.Append(reply))
 	} else {

@@ -22,6 +22,7 @@ Before the sell-out its p99 is 8 to 11 ms at any rate, which is the two commits 
 | A burst reached only the first 190 orders. | It reaches 512, as many as may wait at a leader. |
 | The losers of one seat went one commit after another. | An order starts once the earlier one is sure to be refused. If that refusal is turned down, it may only be repeated for the same clause. |
 | Holds end all the time. Losers that wait at the gateway have no place at the leader, so each batch of them found one new unit, gave way to the first, and came again. | A take judges its pool by the time at which its request reached the gateway. |
+| A loser that must check again, since an earlier take has found units, learnt that only when its turn to be refused came. With another gateway's releases they went one by one. | They are woken at once. |
 
 These are the p99 after the sell-out, in ms, of one run each. Each of the first rows leaves one change out of the five that were made together. Those marked * were run while refusals could pass earlier takes, which is described below.
 
@@ -36,20 +37,23 @@ These are the p99 after the sell-out, in ms, of one run each. Each of the first 
 | Without that, and with the short burst * | 41 | 205 |
 | With only the vote on claims * | 111 | 363 |
 
-The last two changes were run on three streams of random numbers.
+The last three changes were run on three streams of random numbers.
 
 | Median (range) | 6,000 a second | 12,000 | Before the sell-out, at 12,000 |
 |---|--:|--:|--:|
 | The first five | 91 (63–147) | 218 (202–301) | 12.3 (9.5–12.6) |
 | Orders start behind a sure refusal | 90 (79–119) | 182 (173–207) | 10.6 (10.6–10.9) |
 | A take goes by its request's time | 47 (43–52) | 138 (113–153) | 10.6 (10.6–10.9) |
+| Losers check again together | | 113 (112–136) | |
+
+On three connections, the last took the p99 at 12,000 from 158 ms (142–176) to 94 (77–96).
 
 ## What lost
 
 | Option | Result |
 |---|---|
 | In a crowd, every release goes at once, as it does from a pool of connections | We expected most from this. With all else equal it gave 49 and 281 ms against 47 and 87, since the pool is then seldom surely empty. It is "admission: let a crowd's releases go at once, and its refusals pass earlier takes". |
-| In a crowd, a refusal need not wait for earlier takes | It is in the same commit. It gains nothing at 4,000, and half at 12,000. But an earlier take could then win after a later one was refused, so we kept the promise. |
+| In a crowd, a refusal need not wait for earlier takes | It is in the same commit. It gains nothing at 4,000 or on three connections, and a third to a half at 12,000 on one. But an earlier take could then win after a later one was refused, so we kept the promise. |
 | A burst does not wait for takes that are behind a conflict | 44 and 91 ms, against 47 and 87. |
 | Likely losers take a place at the leader with their first check | 199 and 284 ms at 6,000 and 12,000, against 90 and 182. A place counts as a taker's only once its take has had to wait, so all still found the one new unit. |
 
@@ -60,7 +64,7 @@ Our first runs showed 20 ms before the sell-out, and no gain from anything. The 
 A loser that comes just behind a release waits for that release's two commits, for the two of the take that it serves, and for its own. The release first waits for the wave before it. That is nine or ten commits where a winner needs two,
 so **the aim of twice the p99 before the sell-out cannot be met in the order sent.** A wave also grows with its orders, since those that want one seat or share a fan go one after another.
 
-| Connections | 1 | 3 | 16 | 512 |
+| Connections, before the last change | 1 | 3 | 16 | 512 |
 |---|--:|--:|--:|--:|
 | The p99 after the sell-out at 6,000 a second, ms | 47 | 82 | 57 | 21 |
 | At 12,000 | 138 | 142 | 119 | 27 |

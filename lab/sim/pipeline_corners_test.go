@@ -207,3 +207,13 @@ func TestABasketThatIsSureToBeRefusedHoldsUpOnlyItsOwnCopies(t *testing.T) {
 	}
 	loser.expect(t, admission.GiveUp, basket.Refusing, 0)
 }
+
+func TestARefusalThatMustBeCheckedAgainDoesNotWaitForItsTurn(t *testing.T) {
+	p := new(scriptedSequence).takers(t, 3)
+	p[2].expect(t, admission.Park, basket.Refusing, basket.TooFew)
+	_, wakes := p[0].Ask(basket.Outlook{Intent: basket.Committing, Takes: []basket.TriedTake{{Clause: 1, Left: 2}}}, false)
+	if !slices.Contains(wakes, p[2].Place) {
+		t.Error("it sleeps on while the second take is unsettled")
+	}
+	p[2].expect(t, admission.Restart, basket.Refusing, basket.TooFew)
+}

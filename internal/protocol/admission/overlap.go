@@ -103,7 +103,7 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 	default:
 		verdict = p.askToRefuse(o)
 	}
-	switch {
+	switch p.awaitsRefusal = verdict == Park; {
 	case verdict == Restart:
 		p.phase, p.yields = unstarted, true
 	case verdict == Send && o.Intent != basket.Marking:
@@ -243,6 +243,10 @@ func (st *stake) tellLater(others neighbours, found outcome, left int64) {
 		if later := &others.lane.stakes[i]; later.overlaps(st) {
 			enough := found == passes && left >= later.amount
 			later.mayPass, later.mayFail, later.least = later.mayPass || enough, !enough, min(later.least, left)
+			// Those that must check again do so together, and not each when its turn to be refused has come.
+			if p := later.place; enough && p.awaitsRefusal && p.ahead != st.place {
+				st.place.sleepers = p.rouse(st.place.sleepers)
+			}
 		}
 	}
 }

@@ -42,6 +42,8 @@ type Place struct {
 	yields bool
 	// relied is set if later baskets rely on how it has been settled, so that it must not end otherwise.
 	relied bool
+	// awaitsRefusal is set while it waits to save one.
+	awaitsRefusal bool
 	// refusedBy is the clause of the refusal that it has been let save, or zero.
 	refusedBy int
 	// behind counts the earlier takes from its busiest pool that were unsettled when it started.

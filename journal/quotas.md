@@ -78,9 +78,11 @@ For the limit of writes, a basket should count once, and only its decision knows
 |---|---|
 | At each part, which each count | With *k* parts on busy nodes, few baskets pass them all, and those that fail have used the tokens. A payment's outbox would be refused |
 | At the open | It cannot tell a payment from a hold |
-| **At the decision, and also at the marks of a plain hold** | Kept. A refused `MSET` across slots still costs its marks |
+| At the decision, and also at the marks of a basket that is not conditional | We built this, to spare a doomed hold its marks. But a claim's `PERSIST` needs no condition, so its receipt in another slot was refused |
+| **At the decision alone** | Kept. A refused basket still costs its marks, and the brake bounds that |
 
-A basket across slots that deletes any key is never refused for its rate, so a seller who wants to can pass the limit that way. In one slot the rule is stricter. The limit is against mistakes and bulk loads; the brake still applies to the rest.
+Our first rule for what passes was wrong both ways, as an independent test showed. In one slot, a payment was refused if its receipt had a timer, since that looked like a new hold. Across slots, a delete of any key let all else through.
+There is now one rule, `table.Effect`, which the votes carry to the decision: a request passes if it ends a hold, or only deletes. A seller who ends a hold in every request can still pass the limit. We would rather have that than refuse a payment.
 
 The error is `OOM` for both limits. A new word would have been clearer for a rate, but programs already know what `OOM` means for a resend: nothing was saved, and an earlier copy may still apply.
 

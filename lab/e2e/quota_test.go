@@ -163,6 +163,40 @@ func TestASellerAtItsLimitOfWritesStillEndsItsOrders(t *testing.T) {
 	}
 }
 
+func TestOnlyTheEndOfAHoldLetsOtherWritesPassTheirLimit(t *testing.T) {
+	t.Parallel()
+	const each = 10
+	s := startSecured(t, devcluster.Config{Nodes: 1, Ensembles: 4, Credentials: newCredentials(t)})
+	seller := s.seller(devtest.Gateway(t, s.Cluster), "a", "")
+	forms := []struct {
+		line   string
+		passes bool
+	}{
+		{"CAS.DO a:{#}r IFEQ a:{#}seat held SET a:{#}seat sold SET a:{#}receipt x PX 600000", true},
+		{"CAS.DO a:r# PERSIST a:{#}claim SET a:receipt# x PX 600000", true},
+		{"DEL a:{#}old a:absent#", true},
+		{"CAS.DO a:r# DEL a:{#}old SET a:new# held PX 600000", false},
+		{"CAS.DO a:{#}r DEL a:{#}old SET a:{#}new x", false},
+	}
+	for i := range each * len(forms) {
+		s.mustApply(seller, "a:{%d}h SET a:{%[1]d}seat held PX 600000 TAKE a:{%[1]d}pool a:{%[1]d}claim 1 OF 6 PX 600000", i)
+		devtest.Must(t, s.do(seller, "SET a:{%d}old x", i).Err())
+	}
+	s.run("user set a --max-writes 1")
+	for f, form := range forms {
+		refused := 0
+		for i := range each {
+			if err := s.do(seller, "%s", strings.ReplaceAll(form.line, "#", fmt.Sprint(f*each+i))).Err(); err != nil {
+				refused++
+				wantError(t, err, "--max-writes")
+			}
+		}
+		if (refused == 0) != form.passes {
+			t.Errorf("%d of %d are refused: %s", refused, each, form.line)
+		}
+	}
+}
+
 func TestALimitThatWouldBoundNothingIsRefused(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t, devcluster.Config{Nodes: 1, Ensembles: 1, Credentials: newCredentials(t)})

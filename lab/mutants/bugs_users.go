@@ -27,7 +27,7 @@ var userBugs = []mutant{
 	{"quota-passed-by-locks", "a user at its limit grows by parts that are locked at their home",
 		[]edit{{"protocol/marks", "ps.Pass.Cramped ||", ""}}},
 	{"quota-refuses-a-release", "a user who writes too much cannot end a hold across slots",
-		[]edit{{"protocol/ensemble", "case tx.Urgency() > kv.Ordinary:", "case false:"}}},
+		[]edit{{"protocol/participant", "tx.NoteEffect(d.Effect)", ""}}},
 	{"quota-largest-loses-its-holds", "a flood's growth gets a larger seller's holds refused",
 		[]edit{{"protocol/quota", "held.Timed/heldPerFree <= free", "held.all()/heldPerFree <= free"}}},
 	{"quota-writes-for-each-node", "each leader allows a user all of its writes a second",

@@ -67,8 +67,9 @@ func (c *Coordinator) decide(result Result) {
 	}
 	d := &c.decision
 	c.result, d.Result, d.Parts, d.Locked = result, result, c.usual.committed[:0], nil
-	d.Result.Found, d.Closes, d.Within = nil, false, 0
+	d.Result.Found, d.Closes, d.Effect, d.Within = nil, false, 0, 0
 	for i := 0; i < len(c.parts) && result.Applied(); i++ {
+		d.Effect |= c.parts[i].vote.Effect
 		if d.Closes = d.Closes || c.parts[i].vote.Closes; c.parts[i].vote.Locked {
 			d.Locked = append(d.Locked, c.parts[i].Number)
 		} else {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // A Coordinator sends these commands. Each has a key by which it is routed and its sender's rights are checked, and
@@ -312,6 +313,8 @@ type Vote struct {
 	Locked bool
 	// Closes is set if a key is to be deleted, or to lose its timer.
 	Closes bool
+	// Effect is for the limit of its user's writes.
+	Effect table.Effect
 	// Watched is set if a key is to change, and a subscriber may follow one of the keys or their pools. The part then needs a Position.
 	Watched bool
 	// Lasts, unless zero, is how many microseconds the first timer among its keys had left.
@@ -327,7 +330,8 @@ type Vote struct {
 func (v *Vote) Append(b []byte) []byte {
 	b = v.Turn.append(v.Result.Append(codec.AppendBool(b, v.Busy)))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, v.Stamps), v.Size), v.Copied)
-	b = codec.AppendInt(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, v.Locked), v.Closes), v.Watched), v.Lasts)
+	b = append(codec.AppendBool(codec.AppendBool(b, v.Locked), v.Closes), byte(v.Effect))
+	b = codec.AppendInt(codec.AppendBool(b, v.Watched), v.Lasts)
 	b = codec.AppendUint(codec.AppendInt(v.IfBlind.Append(codec.AppendBool(b, v.Conditional)), v.Spare), len(v.Left))
 	for _, left := range v.Left {
 		b = codec.AppendInt(b, left)
@@ -337,7 +341,8 @@ func (v *Vote) Append(b []byte) []byte {
 
 func readVote(r *codec.Reader) Vote {
 	const mostBytes = math.MaxInt / MaxSlots
-	v := Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes), r.Bool(), r.Bool(), r.Bool(), r.Int(), r.Bool(), ReadResult(r), r.Int()}
+	v := Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes),
+		r.Bool(), r.Bool(), table.Effect(r.Byte()), r.Bool(), r.Int(), r.Bool(), ReadResult(r), r.Int()}
 	for range r.UintUpTo(MaxClauses) {
 		v.Left = append(v.Left, r.Int())
 	}
@@ -403,8 +408,9 @@ type Decision struct {
 	Saving
 	Ticket Ticket
 	Result Result
-	// Closes is set if any Vote has it. Caller, unless zero, tells a gateway's callers apart.
+	// Closes is set if any Vote has it, and Effect joins theirs. Caller, unless zero, tells a gateway's callers apart.
 	Closes bool
+	Effect table.Effect
 	Caller uint32
 	// Within, unless zero, is for how many microseconds after its ticket it may commit. A marked key cannot end, but
 	// others that share its timer can, so the request must take effect before any of its keys is due.
@@ -440,13 +446,14 @@ func (d *Decision) Resolve(seq uint64) {
 // Append encodes d.
 func (d *Decision) Append(b []byte) []byte {
 	b = d.Result.Append(d.Ticket.append(d.Saving.append(d.Commit.Append(b))))
-	b = codec.AppendUint(codec.AppendInt(codec.AppendUint(codec.AppendBool(b, d.Closes), d.Caller), d.Within), d.PeriodBits)
+	b = append(codec.AppendBool(b, d.Closes), byte(d.Effect))
+	b = codec.AppendUint(codec.AppendInt(codec.AppendUint(b, d.Caller), d.Within), d.PeriodBits)
 	return appendNumbers(b, d.Locked)
 }
 
 // ReadDecision decodes what Decision.Append wrote.
 func ReadDecision(r *codec.Reader) Decision {
-	d := Decision{ReadCommit(r), readSaving(r), readTicket(r), ReadResult(r), r.Bool(), uint32(r.Uint()), r.Int(), r.UintUpTo(math.MaxUint8), readNumbers(r)}
+	d := Decision{ReadCommit(r), readSaving(r), readTicket(r), ReadResult(r), r.Bool(), table.Effect(r.Byte()), uint32(r.Uint()), r.Int(), r.UintUpTo(math.MaxUint8), readNumbers(r)}
 	r.Require(len(d.Locked) <= MaxSlots)
 	return d
 }

@@ -75,22 +75,19 @@ func (u limiting) grows(changes []table.Entry) bool {
 	return p.refusedAt(changes) == room.Full && !p.growsOnlyByUnreservedConfirms(changes)
 }
 
-// yieldsToRate reports whether a write is refused to a user who has made too many. None is that ends a hold, or only deletes.
-// The marks of a plain hold are, which spares the work of taking them off again when its decision is refused.
+// yieldsToRate reports whether a write is refused to a user who has made too many.
 func (u limiting) yieldsToRate(tx *kv.Txn) bool {
-	keys, changes := &u.lead.peer.Keys, tx.Changes()
-	switch {
-	case tx.Urgency() > kv.Ordinary:
+	if tx.Urgency() == kv.Cancelling || !isRequest(tx) {
 		return false
-	case !isRequest(tx):
-		return tx.MarksBlindly() && addsHolds(keys, changes)
 	}
-	closes, endsHold := false, false
-	for _, change := range changes {
-		old, _ := keys.Get(change.Key)
-		closes, endsHold = closes || table.Closes(&old, &change), endsHold || table.EndsHold(&old, &change)
+	effect := tx.NotedEffect()
+	for _, change := range tx.Changes() {
+		old, _ := u.lead.peer.Keys.Get(change.Key)
+		if old, change, counts := table.Weighed(old, change); counts {
+			effect |= table.EffectOf(&old, &change)
+		}
 	}
-	return !(endsHold && !addsHolds(keys, changes) || closes && !table.GrowthOf(keys, changes).Overwrites)
+	return !effect.WindsDown()
 }
 
 // isRequest reports whether a write is the one by which a client's request takes effect.

@@ -123,8 +123,8 @@ type findings struct {
 	// workWithheld is the part of MaxWorkBytes that LimitWork has taken away.
 	workWithheld int
 	// isPaidFor is set if holds in other slots have reserved the room for what the write adds.
-	isPaidFor    bool
-	marksBlindly bool
+	isPaidFor bool
+	effect    table.Effect
 	poolNotes
 	// leftover is for Raw.DeleteLater.
 	leftover []byte

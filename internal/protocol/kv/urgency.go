@@ -1,5 +1,7 @@
 package kv
 
+import "github.com/brightgate/tutti/internal/protocol/table"
+
 // Urgency says which part of the budget for saved replies and marks a write may use.
 type Urgency uint8
 
@@ -27,8 +29,8 @@ func (tx *Txn) ChargeTo(caller uint32) { tx.caller = caller }
 // Caller returns what ChargeTo was given, or zero.
 func (tx *Txn) Caller() uint32 { return tx.caller }
 
-// NoteMarks is for a write that marks keys. A request that is not conditional can end no hold that is guarded, in any slot.
-func (tx *Txn) NoteMarks(conditional bool) { tx.marksBlindly = !conditional }
+// NoteEffect is for a step of a request across slots, whose own changes do not show what that does.
+func (tx *Txn) NoteEffect(e table.Effect) { tx.effect |= e }
 
-// MarksBlindly reports whether the write marks keys for such a request.
-func (tx *Txn) MarksBlindly() bool { return tx.marksBlindly }
+// NotedEffect joins all that NoteEffect was given.
+func (tx *Txn) NotedEffect() table.Effect { return tx.effect }

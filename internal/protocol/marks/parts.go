@@ -63,6 +63,7 @@ func (ps Parts) Mark(since kv.Savepoint, p Proposal) (lasts int64, locked bool) 
 	for i := range marks {
 		if marks[i].IsWritten() {
 			ps.noteClosing(&marks[i].Base, &marks[i].Intent)
+			ps.NoteEffect(table.EffectOf(&marks[i].Base, &marks[i].Intent))
 		}
 		if !ps.SpendOnRecord(len(marks[i].Base.Value) + len(marks[i].Intent.Value)) {
 			ps.Refuse(kv.ErrOverspent)

@@ -65,6 +65,7 @@ func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 		var note [128]byte
 		decisions.Commit(d.ID[:], d.AppendNote(note[:0]))
 	}
+	tx.NoteEffect(d.Effect)
 	if tx.ChargeTo(d.Caller); d.Closes {
 		tx.Urge(kv.Closing)
 	}

@@ -73,7 +73,7 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	for i := range tx.Changes() {
 		vote.Copied += len(tx.Changes()[i].Value)
 	}
-	tx.NoteMarks(p.Terms.Conditional)
+	vote.Effect = tx.NotedEffect()
 	vote.Spare = int64(tx.SettleUp(p.Credit))
 	return vote
 }

@@ -1,0 +1,26 @@
+package table
+
+// Effect sums up what a request does to clients' keys, in all its slots. Those of its changes are joined with |.
+type Effect uint8
+
+const (
+	endsAHold Effect = 1 << iota
+	closesAKey
+	setsAKey
+)
+
+// EffectOf returns that of one change.
+func EffectOf(old, change *Entry) Effect {
+	switch {
+	case EndsHold(old, change):
+		return endsAHold
+	case Closes(old, change):
+		return closesAKey
+	case change.Deletes():
+		return 0
+	}
+	return setsAKey
+}
+
+// WindsDown reports whether the request confirms or releases a hold, whatever else it does, or only deletes and gives back.
+func (e Effect) WindsDown() bool { return e&endsAHold != 0 || e == closesAKey }

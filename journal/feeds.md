@@ -52,6 +52,14 @@ An id is the time, and then the entry's number with its ensemble. Ids therefore 
 - **An order that was sent again returned its entries,** although another consumer had meanwhile claimed an earlier one of the same key. Mending the first left the same seeds failing, which is how this one showed.
 - **One entry was dated 1.3 years ahead,** as I saw by chance in the report on a planted bug. Times never fall, so the ensemble's later entries would all have that date, and never be trimmed for their age. I blamed the system clock, by which a leader went while it did not know the time, and it now counts on from the last entry by the elapsed clock. That flaw was real, and a planted bug shows it. But in that seed the whole fleet's time was wrong, and no rule here can help that.
 
+## What a trial of the finished feed found
+
+- **A follower held three times the feed's size,** in a fleet of 13. I had assumed that leaders are about as full as their followers, which is true only in cells of five. A node that stays too full now sends its trims to the leaders.
+- **A pending entry that was trimmed was no gap** until somebody claimed it. A position now has its first unacknowledged entry, and a question has the oldest that the reader knows of.
+- **Ensembles stayed blocked after a group had had too many pending.** A reader remembers that a position is blocked until it changes, and one with nothing pending never did. It now concludes that only when the group had room.
+- **One ensemble that was down stopped a consumer's recovery.** An error keeps the usual loop from ever reaching `>`, and passing over would strand the entries. So they are passed over, and a later `>` brings them. Paging by id lost its leave to pass a key's earlier entry, since that may now be one that was passed over.
+- **Versions cannot order a slow consumer's entries,** since an expiry and the next hold can share one. Any lower version for the expiry could be that of its own hold, so the manual goes by ids.
+
 ## Costs, one change at a time
 
 These are shares of a profile of five nodes and a gateway on three cores, at 500 orders a second with one consumer.

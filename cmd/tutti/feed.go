@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -32,13 +31,15 @@ has filled that loses its oldest entries.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringArrayVar(&f.Prefixes, "prefix", nil, "record the keys that start with this `text`; repeat the flag for more, or give '' for all keys")
-	cmd.Flags().DurationVar(&f.Keep, "keep", 6*time.Hour, "how long an entry is kept, if there is room")
-	cmd.Flags().Var(&size, "max-memory", "the room for entries on each node")
+	cmd.Flags().DurationVar(&f.Keep, "keep", 0, "how long an entry is kept, if there is room (default: as it is, or 6h for a new feed)")
+	cmd.Flags().Var(&size, "max-memory", "the room for entries on each node (default: as it is)")
 	cmd.MarkFlagRequired("prefix")
-	cmd.MarkFlagRequired("max-memory")
 	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, args []string) error {
 		if slices.ContainsFunc(f.Prefixes, func(prefix string) bool { return !utf8.ValidString(prefix) }) {
 			return errors.New("a feed's prefix must be UTF-8")
+		}
+		if cmd.Flags().Changed("keep") && f.Keep == 0 || cmd.Flags().Changed("max-memory") && size == 0 {
+			return errors.New("a feed's time and memory cannot be zero, or without a limit")
 		}
 		for i, prefix := range f.Prefixes {
 			f.Prefixes[i] = prefixOf(prefix)

@@ -34,7 +34,7 @@ const patience = 1400 * time.Millisecond
 
 var (
 	// ErrUnknown wraps the cause when an order that changes the group got no answer.
-	ErrUnknown = errors.New("the feed's home did not answer, so the group may or may not have changed; a consumer should read its pending entries again")
+	ErrUnknown = errors.New("an ensemble did not answer, so the group may or may not have changed; a consumer should read its pending entries again")
 	// ErrSilent keeps a reader that gets nothing from taking itself for up to date.
 	ErrSilent = errors.New("some ensembles do not answer for the feed, and may have entries; see tutti status")
 )
@@ -178,57 +178,6 @@ func (g *Group) Holders(ctx context.Context) ([]feed.Holder, error) {
 func (g *Group) Pending(ctx context.Context, s feed.Selection) (_ []feed.Pending, now int64, _ error) {
 	result, err := g.order(ctx, feed.Order{Verb: feed.List, Selection: s})
 	return result.Entries, result.Now, err
-}
-
-// Claim hands some pending entries to a consumer, which may have them already. If any ids are given, it takes no others.
-// Rest is where to go on, or zero at the end.
-func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, only ...feed.ID) (entries []*feed.Entry, rest feed.ID, _ error) {
-	result, err := g.order(ctx, feed.Order{Verb: feed.Claim, Consumer: consumer, Selection: s, Entries: named(only)})
-	if err != nil || len(result.Entries) == 0 {
-		return nil, result.Rest, err
-	}
-	v, found := g.viewOf(result.Life), map[feed.ID]*feed.Entry{}
-	// A node's answer may be cut short. Each round gets at least the first entry that is missing.
-	for bytes := 0; len(entries) < len(result.Entries) && bytes < feed.MaxBytes; {
-		missing := result.Entries[len(entries):]
-		spans := spansOf(missing)
-		for _, news := range v.fetch(ctx, spans) {
-			if news.Ensemble == spans[0].Ensemble && news.First > spans[0].From {
-				return nil, feed.ID{}, feed.Trimmed
-			}
-			for i := range news.Entries {
-				found[news.Entries[i].ID] = &news.Entries[i]
-			}
-		}
-		for _, p := range missing {
-			e, has := found[p.ID]
-			if !has || bytes >= feed.MaxBytes {
-				break
-			}
-			entries, bytes = append(entries, e), bytes+e.Size()
-		}
-		if len(missing) == len(result.Entries)-len(entries) {
-			return nil, feed.ID{}, errors.Join(ErrUnknown, v.silence())
-		}
-	}
-	if len(entries) < len(result.Entries) {
-		return entries, result.Entries[len(entries)].ID, nil
-	}
-	return entries, result.Rest, nil
-}
-
-// spansOf returns a span for each run of consecutive entries, in the order of their first ones.
-func spansOf(pending []feed.Pending) (spans []feed.Span) {
-	last := map[int]int{}
-	for _, p := range pending {
-		if i, has := last[p.ID.Ensemble()]; has && spans[i].From+uint64(spans[i].Count) == p.ID.Number() {
-			spans[i].Count++
-		} else {
-			last[p.ID.Ensemble()] = len(spans)
-			spans = append(spans, feed.Span{Ensemble: p.ID.Ensemble(), From: p.ID.Number(), Count: 1})
-		}
-	}
-	return spans
 }
 
 func (g *Group) viewOf(life feed.Life) *view {

@@ -53,7 +53,10 @@ func (g *Group) Read(ctx context.Context, r Request) ([]*feed.Entry, error) {
 			await()
 		}
 		sure := v.isSure(began)
-		entries, err := g.take(ctx, v, r)
+		entries, err := g.repay(ctx, v, r)
+		if err == nil && len(entries) == 0 {
+			entries, err = g.take(ctx, v, r)
+		}
 		switch {
 		case err != errAgain && err != nil || len(entries) > 0:
 			return entries, err
@@ -87,23 +90,24 @@ func IDs(entries []*feed.Entry) []feed.ID {
 // take goes through the ensembles that seem to have news, a few at a time, until some have entries to fetch.
 func (g *Group) take(ctx context.Context, v *view, r Request) ([]*feed.Entry, error) {
 	for candidates, first := v.candidates(r.Count), true; first || len(candidates) > 0; first = false {
-		look := feed.Order{Verb: feed.Look}
-		look.Cursors, look.Generation = v.choose(candidates, r.Count)
-		result, err := g.order(ctx, look)
+		chosen, firsts := v.choose(candidates, r.Count)
+		result, err := g.order(ctx, feed.Order{Verb: feed.Look, Cursors: chosen, Generation: v.latestGeneration()})
 		if err != nil {
 			return nil, err
 		}
 		if g.viewOf(result.Life) != v {
 			return nil, errAgain
 		}
-		spans, err := v.plan(result.Cursors, r.Count)
-		if err != nil {
-			return nil, err
+		v.noteDelivered(result.Cursors)
+		for i, c := range result.Cursors {
+			if c.Unacknowledged < firsts[i] {
+				return nil, feed.Trimmed
+			}
 		}
-		if len(spans) > 0 {
+		if spans := v.plan(result.Cursors, r.Count); len(spans) > 0 {
 			return g.deliver(ctx, v, r, spans)
 		}
-		candidates = candidates[len(look.Cursors):]
+		candidates = candidates[len(chosen):]
 	}
 	return nil, nil
 }
@@ -133,9 +137,12 @@ func (g *Group) deliver(ctx context.Context, v *view, r Request, spans []feed.Sp
 	} else if err != nil {
 		return nil, err
 	}
-	if v.noteOffer(spans, result.Cursors); len(result.Entries) == 0 {
-		return nil, errAgain // Other consumers have had them, or their keys are pending.
+	if len(result.Entries) == 0 {
+		// The group had room, so other consumers have had them, or they wait for entries of their own ensembles.
+		v.noteBlocked(spans, result.Cursors)
+		return nil, errAgain
 	}
+	v.noteDelivered(result.Cursors)
 	if len(result.Entries) < len(entries) {
 		given := make(map[feed.ID]bool, len(result.Entries))
 		for _, p := range result.Entries {

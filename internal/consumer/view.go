@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -32,23 +33,32 @@ type view struct {
 	generation uint32
 	// trouble is why the last question failed, if any has.
 	trouble error
+	// owed has the consumers whose own pending entries a Claim may have passed over.
+	owed map[string]bool
 	// round is closed once the latest questions for news have all ended.
 	round chan struct{}
 }
 
 // A source is one ensemble.
 type source struct {
-	// first and next are as in feed.News. Delivered is at most the group's feed.Cursor.Next.
-	first, next, delivered uint64
-	// blockedAt, unless zero, is the version of that cursor at which the key of its next entry was pending.
+	// first and next are as in feed.News. Delivered and acknowledged are at most the Next and the Unacknowledged of the group's feed.Cursor.
+	first, next, delivered, acknowledged uint64
+	// blockedAt, unless zero, is the version of that cursor at which its next entry had to wait for its pending ones.
 	blockedAt uint64
 	// heardAt is when the last question that it answered was sent. It is zero while it is silent. SureAt is the same for a sure one.
 	heardAt, sureAt time.Time
-	asking          bool
+	// silentSince is when the first question was sent that it has not answered, or zero if it has answered the last.
+	silentSince time.Time
+	asking      bool
 }
 
-func (s *source) hear(sent time.Time, sure bool) {
-	if sent.After(s.heardAt) {
+// note takes in whether it has answered a question that was sent at some time.
+func (s *source) note(answered bool, sent time.Time, sure bool) {
+	if !answered {
+		s.heardAt, s.sureAt, s.silentSince = time.Time{}, time.Time{}, cmp.Or(s.silentSince, sent)
+		return
+	}
+	if s.silentSince = (time.Time{}); sent.After(s.heardAt) {
 		s.heardAt = sent
 	}
 	if sure && sent.After(s.sureAt) {
@@ -56,7 +66,10 @@ func (s *source) hear(sent time.Time, sure bool) {
 	}
 }
 
-func (s *source) silence() { s.heardAt, s.sureAt = time.Time{}, time.Time{} }
+// isDown reports whether it has been silent for longer than a failover takes.
+func (s source) isDown() bool {
+	return !s.silentSince.IsZero() && time.Since(s.silentSince) >= patience
+}
 
 func (s *source) backlog() uint64 {
 	if s.heardAt.IsZero() {
@@ -66,7 +79,7 @@ func (s *source) backlog() uint64 {
 }
 
 func newView(cluster Cluster, life feed.Life) *view {
-	v := &view{cluster: cluster, life: life, sources: make([]source, cluster.Ensembles()), turn: rand.N(cluster.Ensembles()), round: make(chan struct{})}
+	v := &view{cluster: cluster, life: life, sources: make([]source, cluster.Ensembles()), turn: rand.N(cluster.Ensembles()), owed: map[string]bool{}, round: make(chan struct{})}
 	close(v.round)
 	return v
 }
@@ -108,25 +121,22 @@ func (v *view) ask(ctx context.Context, q *feed.Question) []feed.News {
 
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for _, span := range q.Spans {
-		s := &v.sources[span.Ensemble]
-		if s.asking = s.asking && span.Count > 0; err != nil {
-			s.silence()
-		} else {
-			s.hear(sent, q.Sure)
-		}
-	}
 	if err != nil {
-		v.trouble = err
-		return nil
+		v.trouble, answer = err, feed.Answer{}
 	}
 	v.generation = max(v.generation, answer.Generation)
+	unserved := map[int]bool{}
 	for _, news := range answer.News {
 		if s := &v.sources[news.Ensemble]; news.Served {
 			s.first, s.next = news.First, max(s.next, news.Next)
 		} else {
-			s.silence()
+			unserved[news.Ensemble] = true
 		}
+	}
+	for _, span := range q.Spans {
+		s := &v.sources[span.Ensemble]
+		s.asking = s.asking && span.Count > 0
+		s.note(err == nil && !unserved[span.Ensemble], sent, q.Sure)
 	}
 	return answer.News
 }
@@ -140,7 +150,7 @@ func (v *view) refresh(ctx context.Context, since time.Time, sure bool) (await f
 	for i, from := 0, rand.N(len(v.sources)); i < len(v.sources); i++ {
 		ensemble := (from + i) % len(v.sources)
 		if s := &v.sources[ensemble]; !s.asking && (s.heardAt.Before(since) || sure && s.sureAt.Before(since)) {
-			s.asking, spans = true, append(spans, feed.Span{Ensemble: ensemble, From: s.next})
+			s.asking, spans = true, append(spans, feed.Span{Ensemble: ensemble, First: s.first, From: s.next})
 		}
 	}
 	if questions := v.questions(spans, sure); len(questions) > 0 {
@@ -189,6 +199,18 @@ func (v *view) isSure(since time.Time) bool {
 	return !slices.ContainsFunc(v.sources, func(s source) bool { return s.sureAt.Before(since) })
 }
 
+// down returns the ensembles that are, in order.
+func (v *view) down() (ensembles []int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for i := range v.sources {
+		if v.sources[i].isDown() {
+			ensembles = append(ensembles, i)
+		}
+	}
+	return ensembles
+}
+
 func (v *view) silence() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -230,10 +252,9 @@ func (v *view) candidates(count int) []int {
 	var trimmed, others []int
 	for i, from := 0, v.turn; i < len(v.sources); i++ {
 		switch ensemble := (from + i) % len(v.sources); {
-		case v.sources[ensemble].backlog() == 0:
-		case v.sources[ensemble].first > v.sources[ensemble].delivered:
+		case v.sources[ensemble].first > v.sources[ensemble].acknowledged:
 			trimmed = append(trimmed, ensemble)
-		default:
+		case v.sources[ensemble].backlog() > 0:
 			if others = append(others, ensemble); count > 0 {
 				v.turn, count = ensemble+1, count-v.sources[ensemble].run()
 			}
@@ -245,39 +266,44 @@ func (v *view) candidates(count int) []int {
 // run returns how many entries one reader may get from the source at once.
 func (s *source) run() int { return int(min(s.backlog(), feed.MaxRun)) }
 
-// choose returns the first few candidates, which seem to have so many entries.
-func (v *view) choose(candidates []int, count int) (chosen []feed.Cursor, generation uint32) {
+// choose returns the first few candidates, which seem to have so many entries, and the oldest entry of each.
+func (v *view) choose(candidates []int, count int) (chosen []feed.Cursor, firsts []uint64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, ensemble := range candidates {
 		s := &v.sources[ensemble]
-		if count <= 0 && len(chosen) >= leastChosen && s.first <= s.delivered {
+		if count <= 0 && len(chosen) >= leastChosen && s.first <= s.acknowledged {
 			break
 		}
-		chosen, count = append(chosen, feed.Cursor{Ensemble: ensemble}), count-s.run()
+		chosen, firsts, count = append(chosen, feed.Cursor{Ensemble: ensemble}), append(firsts, s.first), count-s.run()
 	}
-	return chosen, v.generation
+	return chosen, firsts
 }
 
-// plan takes in some cursors, and returns spans with up to so many entries.
-func (v *view) plan(cursors []feed.Cursor, count int) (spans []feed.Span, _ error) {
+func (v *view) noteDelivered(cursors []feed.Cursor) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, c := range cursors {
 		s := &v.sources[c.Ensemble]
-		if s.delivered = max(s.delivered, c.Next); s.first > s.delivered {
-			return nil, feed.Trimmed
-		}
-		if count > 0 && s.run() > 0 && (s.blockedAt == 0 || s.blockedAt != c.Version) {
+		s.delivered, s.acknowledged = max(s.delivered, c.Next), max(s.acknowledged, c.Unacknowledged)
+	}
+}
+
+// plan returns spans with up to so many entries, in the ensembles of some cursors.
+func (v *view) plan(cursors []feed.Cursor, count int) (spans []feed.Span) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, c := range cursors {
+		if s := &v.sources[c.Ensemble]; count > 0 && s.run() > 0 && (s.blockedAt == 0 || s.blockedAt != c.Version) {
 			span := feed.Span{Ensemble: c.Ensemble, From: s.delivered, Count: min(s.run(), count)}
 			spans, count = append(spans, span), count-span.Count
 		}
 	}
-	return spans, nil
+	return spans
 }
 
-// noteOffer takes in the cursors after an offer of some spans.
-func (v *view) noteOffer(spans []feed.Span, cursors []feed.Cursor) {
+// noteBlocked takes in the cursors after an offer of some spans, of which none was accepted.
+func (v *view) noteBlocked(spans []feed.Span, cursors []feed.Cursor) {
 	from := make(map[int]uint64, len(spans))
 	for _, span := range spans {
 		from[span.Ensemble] = span.From
@@ -285,9 +311,8 @@ func (v *view) noteOffer(spans []feed.Span, cursors []feed.Cursor) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, c := range cursors {
-		s := &v.sources[c.Ensemble]
-		if s.delivered = max(s.delivered, c.Next); c.Next == from[c.Ensemble] {
-			s.blockedAt = c.Version
+		if c.Next == from[c.Ensemble] {
+			v.sources[c.Ensemble].blockedAt = c.Version
 		}
 	}
 }

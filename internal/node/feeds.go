@@ -36,18 +36,24 @@ func (n *Node) Tips() recorder.Tips { return core.Tips(n.core) }
 // keepFeeds has the ensembles that the node leads start feeds, trim them and end them.
 func (n *Node) keepFeeds() {
 	var surveyed meta.Feeds
-	var fullAt int64
+	fullAt, wasFull := int64(0), false
 	for look := 0; wait.For(n.closing, lookEvery); look++ {
-		feeds, bytes := n.Meta().Cluster.Feeds, core.FeedBytes(n.core)
-		if feeds == surveyed && bytes < fullAt && look%looksPerSurvey != 0 {
+		feeds, bytes, asked := n.Meta().Cluster.Feeds, core.FeedBytes(n.core), core.TakeAskedTrims(n.core)
+		if feeds == surveyed && bytes < fullAt && len(asked) == 0 && look%looksPerSurvey != 0 {
 			continue
 		}
 		survey := n.SurveyFeeds()
 		if survey == nil {
 			continue
 		}
-		surveyed, fullAt = feeds, bytes+survey.Spare()
-		if chores := survey.Chores(n.TimeOfDay()); len(chores) > 0 {
+		chores, pleas := survey.Chores(n.TimeOfDay(), asked)
+		// Usually the leaders are as full, and have trimmed by the next look.
+		if wasFull && len(pleas) > 0 {
+			n.lock()
+			core.AskForTrims(n.core, pleas)
+			n.unlock()
+		}
+		if surveyed, fullAt, wasFull = feeds, bytes+survey.Spare(), len(pleas) > 0; len(chores) > 0 {
 			n.doChores(chores)
 			fullAt = 0 // The next survey finds what is left, or has failed.
 		}

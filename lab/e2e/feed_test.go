@@ -195,7 +195,8 @@ func TestAGroupKeepsAKeysEntriesInOrderAmongItsConsumers(t *testing.T) {
 	f.ack(is(f.read("bob", ">", 0), "hall:{a}other 1")...)
 	is(f.read("bob", ">", 0))
 	is(f.read("ann", ">", 0))
-	is(f.read("ann", first[0].ID, 0), "hall:{a}k 2")
+	is(f.read("ann", first[0].ID, 0))
+	is(f.read("ann", "0", 0), "hall:{a}k 1", "hall:{a}k 2")
 	is(claim("bob", first[1].ID, 5))
 	f.expect("XCLAIM feed:seats g bob 0 "+first[1].ID, "[]")
 	f.expect("XCLAIM feed:seats g eve 0 "+first[0].ID+" JUSTID", "["+first[0].ID+"]")
@@ -205,7 +206,7 @@ func TestAGroupKeepsAKeysEntriesInOrderAmongItsConsumers(t *testing.T) {
 	f.expect("XPENDING feed:seats g IDLE 600000 - + 10", "[]")
 	f.expect("XAUTOCLAIM feed:seats g eve 600000 0", "[0-0 [] []]")
 	f.expect("XGROUP DELCONSUMER feed:seats g bob", "ERR the consumer has pending")
-	if p := f.stock.XPendingExt(f.ctx, &redis.XPendingExtArgs{Stream: seats, Group: "g", Start: "-", End: "+", Count: 9, Consumer: "bob"}).Val(); len(p) != 1 || p[0].RetryCount != 3 {
+	if p := f.stock.XPendingExt(f.ctx, &redis.XPendingExtArgs{Stream: seats, Group: "g", Start: "-", End: "+", Count: 9, Consumer: "bob"}).Val(); len(p) != 1 || p[0].RetryCount != 4 {
 		t.Errorf("bob has %v", p)
 	}
 	f.ack(first[0])
@@ -278,15 +279,63 @@ func TestAFullFeedRefusesNoWriteAndItsLaggingGroupGetsAnError(t *testing.T) {
 		t.Fatalf("after SETID the group gets %v", got)
 	}
 
-	f.tutti("feed add seats --prefix hall: --max-memory 4MB --keep 1s")
+	// What is trimmed now has been delivered, and its ensemble is idle.
+	f.do("XGROUP SETID feed:seats g $", "SET hall:last 1")
+	f.read("c", ">", 0)
+	f.read("c", ">", 0)
+	f.tutti("feed add seats --prefix hall: --keep 1s")
+	if out := f.tutti("feed add seats --prefix hall: --max-memory 5MB"); !strings.Contains(out, "for 1s or 4.8 MiB") {
+		t.Errorf("a resize gives %s", out)
+	}
 	f.until("old entries are trimmed", func() bool { return f.status().Entries == 0 })
+	f.expect("XREADGROUP GROUP g d BLOCK 30000 STREAMS feed:seats >", "FEEDGAP")
 	f.expect("XREADGROUP GROUP g c STREAMS feed:seats 0", "FEEDGAP")
 	f.expect("XAUTOCLAIM feed:seats g d 0 0", "FEEDGAP")
 
 	write(1000)
 	f.tutti("feed remove seats")
-	f.until("nothing is left of the feed", func() bool { return strings.Contains(f.tutti("status"), "keys       1 in 509 B") })
+	f.until("nothing is left of the feed", func() bool { return strings.Contains(f.tutti("status"), "keys       2 in 519 B") })
 	f.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "NOGROUP")
+}
+
+func TestAGroupGetsEveryEntryAfterItHasHadTooManyPending(t *testing.T) {
+	const entries, most = 60_000, 50_000
+	f := startFed(t, devcluster.Config{Nodes: 1, Ensembles: 256}, "--max-memory 100MB")
+	written, got := 0, 0
+	write := func(count int) {
+		pipe := f.stock.Pipeline()
+		for end := written + count; written < end; written++ {
+			pipe.Set(f.ctx, fmt.Sprint("hall:", written), 1, 0)
+		}
+		_, err := pipe.Exec(f.ctx)
+		devtest.Must(t, err)
+	}
+	ack := func(messages []redis.XMessage) {
+		for some := range slices.Chunk(messages, 10_000) {
+			var ids []string
+			for _, m := range some {
+				ids = append(ids, m.ID)
+			}
+			got += int(f.stock.XAck(f.ctx, seats, "g", ids...).Val())
+		}
+	}
+	// Every ensemble then has a position, with nothing pending.
+	write(5000)
+	ack(f.read("c", ">", 0))
+	for written < 5000+entries {
+		write(1000)
+	}
+	var pending []redis.XMessage
+	for len(pending) < most {
+		pending = append(pending, f.read("c", ">", 7000)...)
+	}
+	f.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "ERR the group has as many pending")
+	for ; len(pending) > 0; pending = f.read("c", ">", 0) {
+		ack(pending)
+	}
+	if got != written {
+		t.Errorf("the group has had %d of %d entries", got, written)
+	}
 }
 
 func TestTheLargestWriteIsRecordedTwiceAndReadInParts(t *testing.T) {
@@ -302,8 +351,11 @@ func TestTheLargestWriteIsRecordedTwiceAndReadInParts(t *testing.T) {
 			key, value := fmt.Sprintf("hall:{%s}%d", tag, i), strings.Repeat(fmt.Sprint(i), 1<<20-64)
 			items, want[key] = append(items, client.Item{Key: key, Value: []byte(value)}), value
 		}
-		_, err := c.CompareAndSet(f.ctx, 0, items...)
-		devtest.Must(t, err)
+		// A busy machine may not commit 24 MiB in time. A repeat is refused if the first did apply.
+		f.until("the write has applied", func() bool {
+			_, err := c.CompareAndSet(f.ctx, 0, items...)
+			return err == nil || errors.Is(err, client.ErrRefused)
+		})
 	}
 	for _, id := range []string{">", "0"} {
 		got := map[string]string{}
@@ -365,9 +417,18 @@ func TestAReaderIsNotToldThatItIsUpToDateWhileAnEnsembleIsDown(t *testing.T) {
 		}
 	}
 	far, near := keyAt(true), keyAt(false)
-	f.read("c", ">", 0)
 	f.do("SET " + far + " 1")
+	f.read("c", ">", 0)
+	f.do("SET " + near + " 0")
+	f.read("c", ">", 0)
 	away.Freeze()
+	if got := f.read("c", "0", 1); !slices.Equal(told(got, "key"), []string{near}) {
+		t.Fatalf("the pending entries that can be had are %v", got)
+	} else {
+		f.ack(got...)
+	}
+	f.expect("XAUTOCLAIM feed:seats g d 0 0", "[0-0 [] []]")
+	f.expect("XREADGROUP GROUP g c STREAMS feed:seats 0", "[[feed:seats []]]")
 	for range 3 {
 		f.do("SET " + near + " 1")
 		got := f.read("c", ">", 0)
@@ -379,7 +440,9 @@ func TestAReaderIsNotToldThatItIsUpToDateWhileAnEnsembleIsDown(t *testing.T) {
 		t.Errorf("with nothing to deliver, the reader gets %v", err)
 	}
 	away.Thaw()
-	f.expect("XREADGROUP GROUP g c BLOCK 0 STREAMS feed:seats >", "[[feed:seats [[")
+	if got := f.do("XREADGROUP GROUP g c BLOCK 0 STREAMS feed:seats >"); !strings.Contains(got, far) {
+		t.Errorf("the entry that was passed over does not come: %s", got)
+	}
 }
 
 func TestAFeedsReadersAreHeldToTheirPrefixesAndRoles(t *testing.T) {

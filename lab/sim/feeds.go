@@ -89,7 +89,11 @@ func (f *fed) carryOn() {
 	w.after(w.upTo(w.lease/2), f.carryOn)
 	for _, n := range w.nodesWhere((*node).awake) {
 		if survey := core.SurveyFeeds(n.core); survey != nil && w.chance(0.5) {
-			for _, chore := range survey.Chores(n.core.TimeOfDay()) {
+			chores, pleas := survey.Chores(n.core.TimeOfDay(), core.TakeAskedTrims(n.core))
+			if len(pleas) > 0 {
+				n.step(func() { core.AskForTrims(n.core, pleas) })
+			}
+			for _, chore := range chores {
 				n.runOp(chore.Ensemble, chore.Task, w.upTo(w.lease/4), func(kv.Outcome) {})
 			}
 		}
@@ -133,7 +137,7 @@ func (f *fed) read(n *node, ensemble int, j *journal) {
 		w.reach("feed read beside a write")
 	}
 	w.require(news.Next >= uint64(len(j.entries)), "the feed goes back: %v has %d entries of ensemble %d, and %d have been read", n, news.Next, ensemble, len(j.entries))
-	w.require(!tipped || tip == news.Next, "%v would say that ensemble %d has %d entries, and it has %d", n, ensemble, tip, news.Next)
+	w.require(!tipped || tip == news.First+news.Next, "%v has the tip %d of ensemble %d, whose entries are from %d to %d", n, tip, ensemble, news.First, news.Next)
 	if news.First > uint64(len(j.entries)) {
 		w.require(f.MaxMemory < 1<<20, "%v has trimmed ensemble %d of a feed that has room", n, ensemble)
 		w.reach("reader finds a gap")
@@ -243,18 +247,18 @@ func (f *fed) audit() {
 		})
 	}
 	await(f.group.backlog)
-	await(func() string { return f.excess(f.MaxMemory + 500*int64(w.ensembles)) })
+	await(func() string { return f.excess(f.MaxMemory + 200*int64(w.ensembles)) })
 	f.removed = true
 	f.set("")
 	await(func() string { return f.excess(0) })
 }
 
-// excess names a leader whose ensembles hold more than so many bytes for the feed or, if that is zero, anything at all.
+// excess names a node whose peers hold more than so many bytes for the feed or, if that is zero, anything at all.
 func (f *fed) excess(most int64) string {
 	for _, n := range f.w.nodesWhere((*node).member) {
 		var bytes int64
 		for id := range quorum.EnsembleID(f.w.ensembles) {
-			if !n.serves(id) {
+			if n.peer(id) == nil {
 				continue
 			}
 			for e := range n.peer(id).Keys.All() {

@@ -38,6 +38,7 @@ func (o Operator) AddFeed(ctx context.Context, f admin.Feed) error {
 		case list[at].Recording < list[at].Ensembles:
 			return fmt.Errorf("only %d of %d ensembles are known to record it", list[at].Recording, list[at].Ensembles)
 		}
+		f = list[at].Feed
 		return nil
 	})
 	if err != nil {

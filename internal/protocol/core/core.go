@@ -160,8 +160,7 @@ type Core struct {
 	// broadcasts is the settler's.
 	broadcasts broadcasts
 	elections  []Election
-	// reservedForFeeds is as counted in the ledger.
-	reservedForFeeds int64
+	feeding    feeding
 }
 
 // New returns a node that has just started with the given disk.

@@ -39,6 +39,7 @@ const (
 	tagPresent     // the answer to that
 	tagUseQuestion // a quota.Question
 	tagUseAnswer   // quota.Figures
+	tagTrim        // a recorder.Trim, from a follower
 )
 
 // Receive handles a payload from another node, and returns the rest of it. It stops at the first message that
@@ -146,6 +147,8 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 			c.books.onQuestion(c, from, &r)
 		case tagUseAnswer:
 			c.books.onAnswer(from, &r)
+		case tagTrim:
+			c.feeding.onTrim(&r)
 		case tagCheckRoot:
 			c.onCheckRoot()
 		default:

@@ -73,14 +73,16 @@ type Selection struct {
 	// Holder, unless empty, is the consumer that must have them.
 	Holder  string
 	MinIdle time.Duration
+	// Except has the ensembles whose entries are left out, in order.
+	Except []int
 }
 
 // A Cursor is how far a group has got in one ensemble.
 type Cursor struct {
 	Ensemble int
-	// Next is the number of the first entry that has not been delivered.
-	Next uint64
-	// Version changes whenever that does, or the entries that are pending there.
+	// Next is the number of the first entry that has not been delivered, and Unacknowledged that of the first which is pending, or else Next.
+	Next, Unacknowledged uint64
+	// Version changes whenever those do, or the entries that are pending there.
 	Version uint64
 }
 
@@ -183,14 +185,15 @@ func (o *Order) Append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(codec.AppendUint(b, o.Verb), o.Feed), o.Group), o.Consumer)
 	b = codec.AppendUint(codec.AppendFixed(o.Life.append(b), o.Token), o.Generation)
 	b = AppendPending(appendList(b, o.Cursors, Cursor.append), o.Entries)
-	return codec.AppendInt(codec.AppendBytes(codec.AppendUint(o.To.append(o.From.append(b)), o.Count), o.Holder), o.MinIdle)
+	b = codec.AppendInt(codec.AppendBytes(codec.AppendUint(o.To.append(o.From.append(b)), o.Count), o.Holder), o.MinIdle)
+	return appendList(b, o.Except, func(ensemble int, b []byte) []byte { return codec.AppendUint(b, ensemble) })
 }
 
 // ReadOrder decodes what Order.Append wrote.
 func ReadOrder(r *codec.Reader) Order {
 	o := Order{Verb(r.UintUpTo(int(Sum))), readName(r), readName(r), readName(r), readLife(r), r.Fixed(), uint32(r.Uint()),
 		readList(r, slot.Count, readCursor), ReadPending(r),
-		Selection{readID(r), readID(r), r.UintUpTo(MaxCount), readName(r), time.Duration(r.Int())}}
+		Selection{readID(r), readID(r), r.UintUpTo(MaxCount), readName(r), time.Duration(r.Int()), readList(r, slot.Count, readEnsemble)}}
 	// An order that came back to one ensemble again and again would hold its home's lock for long.
 	var seen [slot.Count]bool
 	for i, e := range o.Entries {
@@ -246,12 +249,14 @@ func (l Life) append(b []byte) []byte { return codec.AppendFixed(codec.AppendUin
 func readLife(r *codec.Reader) Life { return Life{r.Uint(), r.Fixed()} }
 
 func (c Cursor) append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.Ensemble), c.Next), c.Version)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.Ensemble), c.Next), c.Unacknowledged), c.Version)
 }
 
 func readCursor(r *codec.Reader) Cursor {
-	return Cursor{r.UintUpTo(slot.Count - 1), r.Uint(), r.Uint()}
+	return Cursor{r.UintUpTo(slot.Count - 1), r.Uint(), r.Uint(), r.Uint()}
 }
+
+func readEnsemble(r *codec.Reader) int { return r.UintUpTo(slot.Count - 1) }
 
 func readName(r *codec.Reader) string {
 	name := r.Text()

@@ -25,29 +25,31 @@ type Question struct {
 	Spans []Span
 }
 
-// A Span asks for some of an ensemble's entries. With a Count of zero, it only asks whether From is still the next number.
+// A Span asks for some of an ensemble's entries. With a Count of zero, it only asks whether From is still the next number, and First the oldest.
 type Span struct {
-	Ensemble int
-	From     uint64
-	Count    int
+	Ensemble    int
+	First, From uint64
+	Count       int
 }
 
 // Append encodes q.
 func (q *Question) Append(b []byte) []byte {
 	return appendList(codec.AppendBool(codec.AppendUint(codec.AppendUint(b, q.Feed), q.Bytes), q.Sure), q.Spans, func(s Span, b []byte) []byte {
-		return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Ensemble), s.From), s.Count)
+		return codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.Ensemble), s.First), s.From), s.Count)
 	})
 }
 
 // ReadQuestion decodes what Question.Append wrote.
 func ReadQuestion(r *codec.Reader) Question {
 	q := Question{Feed: r.Uint(), Bytes: r.UintUpTo(MaxBytes), Sure: r.Bool()}
-	q.Spans = readList(r, slot.Count, func(r *codec.Reader) Span { return Span{r.UintUpTo(slot.Count - 1), r.Uint(), r.UintUpTo(MaxCount)} })
+	q.Spans = readList(r, slot.Count, func(r *codec.Reader) Span {
+		return Span{r.UintUpTo(slot.Count - 1), r.Uint(), r.Uint(), r.UintUpTo(MaxCount)}
+	})
 	r.Require(len(q.Spans) > 0)
 	return q
 }
 
-// An Answer has news of each span, in order, unless its From is the ensemble's next number.
+// An Answer has news of each span, in order, unless its First and its From are the ensemble's ends.
 type Answer struct {
 	// Generation is the latest among the ensembles that were read.
 	Generation uint32

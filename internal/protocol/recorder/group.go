@@ -13,7 +13,7 @@ import (
 // A Step is the kv.Op that carries out a group's order, at the feed's home.
 //
 // It keeps each key's entries in order by one rule: an entry is given to a consumer only if every earlier entry of its key
-// has been acknowledged, or comes in the same reply. Only a consumer that pages through its own pending entries may pass those.
+// has been acknowledged, or comes in the same reply.
 type Step struct {
 	Rights
 	Order  feed.Order
@@ -206,6 +206,9 @@ func (s *Step) pick() {
 	}
 	var all []held
 	for c := range s.all.busy(s.group) {
+		if _, left := slices.BinarySearch(s.Order.Except, c.Ensemble); left {
+			continue
+		}
 		for i := range c.pending {
 			all = append(all, held{&c.pending[i], c})
 		}
@@ -223,9 +226,7 @@ func (s *Step) pick() {
 		wanted := p.ID.Compare(o.From) >= 0 && p.ID.Compare(o.To) <= 0 && (o.Holder == "" || p.Consumer == o.Holder) && idle >= o.MinIdle
 		wanted = wanted && (len(named) == 0 || named[p.ID])
 		if !wanted && !repeated || claims && passedKeys[p.KeyHash] {
-			if claims && p.Consumer != o.Holder {
-				passedKeys[p.KeyHash] = true
-			}
+			passedKeys[p.KeyHash] = true
 			continue
 		}
 		if len(s.Result.Entries) == o.Count {

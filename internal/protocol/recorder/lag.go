@@ -40,10 +40,8 @@ func (g *Glance) Standings(feed uint64) (list []Standing) {
 	for _, group := range all.groups {
 		s := Standing{Name: group.name, Pending: group.pending, Lost: g.basis.Generation > group.generation, Unacknowledged: make([]uint64, group.ensembles)}
 		for ensemble := range s.Unacknowledged {
-			c := all.cursor(&group, ensemble)
-			if s.Unacknowledged[ensemble] = c.Next; len(c.pending) > 0 {
-				s.Unacknowledged[ensemble] = c.pending[0].ID.Number()
-			}
+			c, _ := all.position(&group, ensemble)
+			s.Unacknowledged[ensemble] = c.Unacknowledged
 		}
 		list = append(list, s)
 	}

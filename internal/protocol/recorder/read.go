@@ -43,8 +43,8 @@ type Reading struct {
 
 // Skips reports whether the span in hand may be left out of the answer without being run.
 func (r *Reading) Skips() bool {
-	next, known := r.Tips.Of(r.Question.Feed, r.Span.Ensemble)
-	return known && next == r.Span.From && r.allowed && !r.Question.Sure
+	sum, known := r.Tips.Of(r.Question.Feed, r.Span.Ensemble)
+	return known && sum == r.Span.First+r.Span.From && r.allowed && !r.Question.Sure
 }
 
 // Run implements kv.Op. It only finds the pages, which Keep then decodes under no lock.
@@ -68,7 +68,7 @@ func (r *Reading) Run(tx *kv.Txn) {
 		}
 	}
 	if r.news = (feed.News{Served: true, First: shelf.First, Next: next}); next == shelf.Next {
-		r.Tips.at(id, r.Span.Ensemble).Store(next + 1)
+		r.Tips.at(id, r.Span.Ensemble).Store(shelf.First + next + 1)
 	}
 	if r.Span.From < shelf.First || r.Span.From >= next {
 		return
@@ -123,7 +123,7 @@ func (r *Reading) Keep(done bool) {
 			n.Entries, r.entries, r.bytes = append(n.Entries, e), r.entries+1, r.bytes+e.Size()
 		}
 	}
-	if !n.Served || n.Next != r.Span.From {
+	if !n.Served || n.Next != r.Span.From || n.First != r.Span.First {
 		r.Answer.News = append(r.Answer.News, n)
 	}
 }

@@ -47,6 +47,9 @@ func (r *Recorder) Record(w *Write, changes []table.Entry, s *Scratch) []table.E
 	if s.bytes = s.bytes[:0]; cap(s.bytes) > worthKeeping {
 		*s = Scratch{}
 	}
+	if slices.ContainsFunc(changes, func(e table.Entry) bool { return e.Form() == table.FeedForm }) {
+		w.Tips.Clear(w.Ensemble) // It is a trim.
+	}
 	own, knowsTime := changes, w.Now.Wall != 0
 	for i := range r.feeds {
 		if !knowsTime {
@@ -129,7 +132,7 @@ func (w *Write) endOf(t table.Timer) uint64 { return milliseconds(t.EndsAt(w.Now
 
 func milliseconds(t table.Wall) uint64 { return uint64(max(t, 0)) / 1000 }
 
-// nameRequest gives changes the key under which their write saves a reply, if it saves exactly one.
+// nameRequest gives changes the key under which their write saves a reply, if it saves exactly one. A pool, which has no mark, gets its claim's.
 func nameRequest(noted []feed.Change, changes []table.Entry) {
 	var request []byte
 	for i := range changes {
@@ -138,6 +141,9 @@ func nameRequest(noted []feed.Change, changes []table.Entry) {
 		} else if saves {
 			request = changes[i].Key
 		}
+	}
+	for i := 0; i < len(noted) && request == nil; i++ {
+		request = noted[i].Request
 	}
 	for i := range noted {
 		if noted[i].Request == nil && noted[i].Cause != feed.Expired {

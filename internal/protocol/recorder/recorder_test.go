@@ -155,9 +155,9 @@ func TestAFullFeedLosesTheOldestEntriesOnItsNode(t *testing.T) {
 	for chores := 1; chores > 0; {
 		survey = NewSurvey(settings(5, seats))
 		for id, l := range []*leader{quiet, busy} {
-			survey.Add(quorum.EnsembleID(id), &l.keys, true, l.seq)
+			survey.Add(quorum.EnsembleID(id), &l.keys, 1, true, l.seq)
 		}
-		all := survey.Chores(busy.now.Wall)
+		all, _ := survey.Chores(busy.now.Wall, nil)
 		for _, chore := range all {
 			[]*leader{quiet, busy}[chore.Ensemble].finish(chore.Task)
 		}

@@ -89,7 +89,7 @@ func (all *roster) position(g *group, ensemble int) (cursor, codec.Reader) {
 	name := codec.AppendUint(codec.AppendUint(rosterName(all.feed), g.number), ensemble)
 	stored := load(all.tx, name)
 	r := stored.Fields()
-	c := cursor{name: name, Cursor: feed.Cursor{Ensemble: ensemble, Next: r.Uint(), Version: uint64(stored.Version)}}
+	c := cursor{name: name, Cursor: feed.Cursor{Ensemble: ensemble, Next: r.Uint(), Unacknowledged: r.Uint(), Version: uint64(stored.Version)}}
 	return c, r
 }
 
@@ -104,7 +104,11 @@ func (all *roster) cursor(g *group, ensemble int) *cursor {
 func (all *roster) store(g *group, c *cursor) {
 	seq := all.tx.Basis().Next
 	g.pending, c.counted, c.Version = g.pending+len(c.pending)-c.counted, len(c.pending), uint64(seq)
-	all.tx.Change(hidden(c.name, feed.AppendPending(codec.AppendUint([]byte{byte(table.GroupForm)}, c.Next), c.pending), seq))
+	if c.Unacknowledged = c.Next; len(c.pending) > 0 {
+		c.Unacknowledged = c.pending[0].ID.Number()
+	}
+	value := codec.AppendUint(codec.AppendUint([]byte{byte(table.GroupForm)}, c.Next), c.Unacknowledged)
+	all.tx.Change(hidden(c.name, feed.AppendPending(value, c.pending), seq))
 }
 
 // busy yields a group's cursors that have pending entries.

@@ -9,8 +9,8 @@ import (
 
 // Tips lets a node tell a reader which of its ensembles have no news, without a lock or a look at their tables.
 //
-// A tip is the next number of a feed in one ensemble. A Reading sets it, and the leader clears it when it records more or
-// stops. Both hold the ensemble's lock. A tip says nothing of the lease, so it may be out of date while a leader is being deposed.
+// A tip is the sum of a shelf's First and Next, neither of which falls. A Reading sets it, and the leader clears it when it changes
+// the shelf or stops. Both hold the ensemble's lock. A tip says nothing of the lease, so it may be out of date while a leader is being deposed.
 type Tips struct {
 	// numbers has a row for each of meta.MaxFeeds. Each is one more than the tip, or zero for none.
 	numbers []atomic.Uint64
@@ -28,12 +28,12 @@ func (t Tips) at(feed uint64, ensemble int) *atomic.Uint64 {
 }
 
 // Of returns a tip, if there is one.
-func (t Tips) Of(feed uint64, ensemble int) (next uint64, known bool) {
+func (t Tips) Of(feed uint64, ensemble int) (sum uint64, known bool) {
 	number := t.at(feed, ensemble).Load()
 	return number - 1, number != 0
 }
 
-// Clear is for a peer that stops leading.
+// Clear takes away all the tips of an ensemble.
 func (t Tips) Clear(ensemble quorum.EnsembleID) {
 	for row := range uint64(meta.MaxFeeds) {
 		if tip := t.at(row, int(ensemble)); tip.Load() != 0 {

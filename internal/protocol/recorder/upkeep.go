@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -13,7 +14,8 @@ import (
 )
 
 // A write that is recorded never trims. Each node looks over all its peers now and then, and gives those that it leads chores.
-// So a busy ensemble may have nearly all of a feed's memory, and it is the oldest entries on the node that go.
+// So a busy ensemble may have nearly all of a feed's memory, and it is the oldest entries on the node that go. A node may
+// follow more busy ensembles than any of their leaders does. So if it stays too full, it asks those to trim too.
 
 const (
 	// A feed that is too large, or too old, loses one part in this many, so that trimming takes few writes. A large one loses less.
@@ -37,13 +39,15 @@ type Stock struct {
 	Ensemble quorum.EnsembleID
 	// Serves is set if the peer is a leader with a lease, and its catalog is committed. Every later write is then recorded.
 	Serves bool
+	// Leader is zero if none is known.
+	Leader quorum.NodeID
 }
 
 // A Chore is work for an ensemble's leader.
 type Chore struct {
 	Ensemble quorum.EnsembleID
 	Task
-	// need is about how many bytes it frees of a feed that goes on.
+	// need is about how many bytes it frees, of a feed that has not been removed.
 	need int64
 }
 
@@ -75,14 +79,14 @@ func NewSurvey(settings *meta.Cluster) *Survey {
 }
 
 // Add looks at one peer. If that leads with a lease, committed is its last such write.
-func (s *Survey) Add(id quorum.EnsembleID, keys *table.Table, leads bool, committed table.Seq) {
+func (s *Survey) Add(id quorum.EnsembleID, keys *table.Table, leader quorum.NodeID, leads bool, committed table.Seq) {
 	var stored table.Entry
 	if leads {
 		stored, _ = keys.Get(catalogName)
 	}
 	for i := range s.Feeds {
 		if shelf, version := shelfIn(keys, s.Feeds[i].ID); version != 0 {
-			s.Stocks[i] = append(s.Stocks[i], Stock{shelf, id, leads && stored.Version <= committed})
+			s.Stocks[i] = append(s.Stocks[i], Stock{shelf, id, leads && stored.Version <= committed, leader})
 		}
 	}
 	if !leads {
@@ -97,29 +101,41 @@ func (s *Survey) Add(id quorum.EnsembleID, keys *table.Table, leads bool, commit
 	}
 }
 
-// Chores returns what the node's leaders are to do, the most urgent first. Now is zero if the time of day is not known.
-func (s *Survey) Chores(now table.Wall) []Chore {
-	chores := s.chores
+// Chores returns what the node's leaders are to do, the most urgent first, given the trims that other nodes have asked for.
+// It also returns what this node would ask of each other. Now is zero if the time of day is not known.
+func (s *Survey) Chores(now table.Wall, asked []Trim) (_ []Chore, pleas map[quorum.NodeID][]Trim) {
+	chores, pleas := s.chores, map[quorum.NodeID][]Trim{}
 	for i, f := range s.Feeds {
 		keep, cutoff := uint64(f.Keep.Milliseconds()), uint64(0)
-		if total := BytesSince(s.Stocks[i], 0); total > f.MaxMemory {
+		if BytesSince(s.Stocks[i], 0) > f.MaxMemory {
 			cutoff = uint64(sort.Search(math.MaxInt64/1000, func(t int) bool { return BytesSince(s.Stocks[i], uint64(t)) <= trimmedSize(&f) }))
 		}
+		others := map[quorum.EnsembleID]Trim{}
+		for _, t := range asked {
+			if t.Feed == f.ID && t.Before >= others[t.Ensemble].Before {
+				others[t.Ensemble] = t
+			}
+		}
 		for _, stock := range s.Stocks[i] {
+			// The estimate may be far out. Both bounds hold, and what they spare is found by the next survey.
+			t := Trim{Ensemble: stock.Ensemble, Feed: f.ID, Before: cutoff, Leaves: stock.BytesSince(cutoff)}
+			if stock.Serves && others[t.Ensemble].Before > t.Before {
+				t = others[t.Ensemble]
+			}
+			if stock.Serves && stock.Oldest+keep+keep/trimParts < milliseconds(now) && t.Before+keep <= milliseconds(now) {
+				t.Before, t.Leaves = milliseconds(now)-keep, 0
+			}
 			switch {
-			case !stock.Serves || stock.First == stock.Next:
-			case stock.Oldest+keep+keep/trimParts < milliseconds(now) && cutoff+keep <= milliseconds(now):
-				before := milliseconds(now) - keep
-				chores = append(chores, Chore{stock.Ensemble, &trim{feed: f.ID, before: before, bytes: math.MaxInt64}, stock.Bytes - stock.BytesSince(before)})
-			case stock.Oldest < cutoff:
-				// The estimate may be far out. Both bounds hold, and what they spare is found by the next survey.
-				excess := stock.Bytes - stock.BytesSince(cutoff)
-				chores = append(chores, Chore{stock.Ensemble, &trim{feed: f.ID, before: cutoff, bytes: excess}, excess})
+			case stock.First == stock.Next || stock.Oldest >= t.Before:
+			case stock.Serves:
+				chores = append(chores, Chore{t.Ensemble, &trimming{Trim: t}, stock.Bytes - stock.BytesSince(t.Before)})
+			case stock.Leader != 0:
+				pleas[stock.Leader] = append(pleas[stock.Leader], t)
 			}
 		}
 	}
 	slices.SortStableFunc(chores, func(a, b Chore) int { return cmp.Compare(b.need, a.need) })
-	return chores
+	return chores, pleas
 }
 
 // Spare returns how much the node's feeds may grow together before any is too large. It may be negative.
@@ -150,39 +166,46 @@ func BytesSince(stocks []Stock, time uint64) (bytes int64) {
 	return bytes
 }
 
-// trim deletes a feed's oldest pages, as long as they are from before some time, and until it has freed so many bytes.
-type trim struct {
-	feed, before uint64
-	bytes        int64
-	// leaves is the size at which the shelf is to be left, once the first run has set it.
-	leaves int64
-	began  bool
+// A Trim deletes a feed's oldest pages in one ensemble, as long as they are from Before some time, until it Leaves so many bytes.
+type Trim struct {
+	Ensemble     quorum.EnsembleID
+	Feed, Before uint64
+	Leaves       int64
+}
+
+// Append encodes t.
+func (t Trim) Append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendUint(codec.AppendUint(codec.AppendInt(b, t.Ensemble), t.Feed), t.Before), t.Leaves)
+}
+
+// ReadTrim decodes what Trim.Append wrote.
+func ReadTrim(r *codec.Reader) Trim { return Trim{meta.ReadEnsembleID(r), r.Uint(), r.Uint(), r.Int()} }
+
+type trimming struct {
+	Trim
 	progress
 }
 
-func (t *trim) Run(txn *kv.Txn) {
+func (t *trimming) Run(txn *kv.Txn) {
 	tx := kv.Raw{Txn: txn}
 	tx.Urge(kv.Settling)
 	b := tx.Basis()
-	shelf, version := shelfIn(b.Keys, t.feed)
-	if !t.began {
-		t.began, t.leaves = true, shelf.Bytes-t.bytes
-	}
+	shelf, _ := shelfIn(b.Keys, t.Feed)
 	for t.progress = (progress{done: true}); shelf.First < shelf.Next; t.changes++ {
-		p := mustFind(b.Keys, t.feed, shelf.First)
+		p := mustFind(b.Keys, t.Feed, shelf.First)
 		// Readers take First for committed, so only a committed page may be passed.
-		if shelf.Oldest = p.time; p.time >= t.before || shelf.Bytes <= t.leaves || p.version > b.Committed {
+		if shelf.Oldest = p.time; p.time >= t.Before || shelf.Bytes <= t.Leaves || p.version > b.Committed {
 			break
 		}
 		if t.changes == trimmedPerWrite {
 			t.done = false
 			break
 		}
-		tx.Change(table.Entry{Key: pageName(nil, t.feed, p.first)})
+		tx.Change(table.Entry{Key: pageName(nil, t.Feed, p.first)})
 		shelf.First, shelf.Bytes = p.first+p.count, shelf.Bytes-p.needs
 	}
-	if t.changes > 0 && version != 0 {
-		tx.Change(hidden(shelfName(nil, t.feed), shelf.append(nil), b.Next))
+	if t.changes > 0 {
+		tx.Change(hidden(shelfName(nil, t.Feed), shelf.append(nil), b.Next))
 	}
 }
 
@@ -234,7 +257,7 @@ func erase(tx kv.Raw, feed uint64) bool {
 		return false
 	}
 	if shelf, _ := shelfIn(tx.Basis().Keys, feed); shelf.First < shelf.Next {
-		(&trim{feed: feed, before: math.MaxUint64, bytes: math.MaxInt64}).Run(tx.Txn)
+		(&trimming{Trim: Trim{Feed: feed, Before: math.MaxUint64}}).Run(tx.Txn)
 		return false
 	}
 	tx.Change(table.Entry{Key: shelfName(nil, feed)})

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,16 +20,23 @@ const (
 	mostCopies = 2
 )
 
-// AddFeed starts a feed, or changes how much one keeps. Its ID and Generation are filled in here.
+// DefaultKeep is how long a feed keeps its entries, unless it is told otherwise.
+const DefaultKeep = 6 * time.Hour
+
+// AddFeed starts a feed, or changes those limits of one that are not zero. Its ID and Generation are filled in here.
 // A feed that is restored counts as older than the restore, so that its readers are told of their gap.
 func AddFeed(f meta.Feed, restored bool) Command {
 	f.Prefixes = slices.Compact(slices.Sorted(slices.Values(f.Prefixes)))
 	return func(s *meta.State) ([]meta.Record, error) {
+		f, list := f, s.Cluster.Feeds.List()
+		at := slices.IndexFunc(list, func(other meta.Feed) bool { return other.Name == f.Name })
+		if at >= 0 {
+			f.Keep, f.MaxMemory = cmp.Or(f.Keep, list[at].Keep), cmp.Or(f.MaxMemory, list[at].MaxMemory)
+		}
+		f.Keep = cmp.Or(f.Keep, DefaultKeep)
 		if err := checkFeed(f); err != nil {
 			return nil, err
 		}
-		f, list := f, s.Cluster.Feeds.List()
-		at := slices.IndexFunc(list, func(other meta.Feed) bool { return other.Name == f.Name })
 		switch {
 		case at < 0 && len(list) == meta.MaxFeeds:
 			return nil, fmt.Errorf("there are %d feeds, which is the most; one feed may have several prefixes, and several groups of readers", meta.MaxFeeds)
@@ -81,7 +89,7 @@ func checkFeed(f meta.Feed) error {
 	case f.Keep < shortestKeep || f.Keep > longestKeep:
 		return errors.New("a feed keeps its entries for at least a second, and at most a year")
 	case f.MaxMemory < leastFeedMemory || f.MaxMemory > mostFeedsMemory:
-		return errors.New("a feed's memory must be from 1MB to 4TiB")
+		return errors.New("a feed needs a --max-memory from 1MB to 4TiB")
 	}
 	return nil
 }

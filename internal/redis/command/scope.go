@@ -20,6 +20,7 @@ var lacking = func() map[string]string {
 	explain("publish spublish psubscribe ssubscribe pubsub", "Tutti has no channels; write a key, and watch it with SUBSCRIBE or CAS.WAIT")
 	explain("wait waitaof", "leave it out, since every write is on a majority's disks before its reply")
 	explain("save bgsave bgrewriteaof lastsave dump restore migrate", "every write is saved already; to copy the data, use tutti backup")
+	explain("xackdel xadd xdel xdelex xinfo xlen xrange xread xrevrange xsetid xtrim", "the only streams are feeds of changes; read one with XREADGROUP, and see its length with tutti feed list")
 	explain("function fcall fcall_ro", "use EVAL or EVALSHA")
 	for kind, names := range map[string]string{
 		"hashes": `hdel hexists hexpire hexpireat hexpiretime hget hgetall hgetdel hgetex hincrby hincrbyfloat hkeys hlen
@@ -32,8 +33,6 @@ var lacking = func() map[string]string {
 			zlexcount zmpop zmscore zpopmax zpopmin zrandmember zrange zrangebylex zrangebyscore zrangestore zrank zrem
 			zremrangebylex zremrangebyrank zremrangebyscore zrevrange zrevrangebylex zrevrangebyscore zrevrank zscan zscore
 			zunion zunionstore geoadd geodist geohash geopos georadius georadiusbymember geosearch geosearchstore`,
-		"streams": `xack xackdel xadd xautoclaim xclaim xdel xdelex xgroup xinfo xlen xpending xrange xread xreadgroup
-			xrevrange xsetid xtrim`,
 	} {
 		explain(names, "every value in Tutti is a string, and "+kind+" are out of scope")
 	}

@@ -1,0 +1,119 @@
+package consumer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/protocol/feed"
+)
+
+// Claim hands some pending entries to a consumer, which may have them already. If any ids are given, it takes no others.
+// Rest is where to go on, or zero at the end.
+//
+// It waits out a failover, and passes over ensembles that are down for longer. A consumer that asks for its own entries takes
+// the end for all of them, so a later Read gives it any that were passed over.
+func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, only ...feed.ID) (entries []*feed.Entry, rest feed.ID, _ error) {
+	// Each try but the last finds more ensembles down.
+	const tries = 3
+	v := g.view.Load()
+	if v != nil && len(v.down()) > 0 {
+		v.refresh(ctx, time.Now().Add(-pollEvery), false)()
+		s.Except = v.down()
+	}
+	for range tries {
+		result, err := g.order(ctx, feed.Order{Verb: feed.Claim, Consumer: consumer, Selection: s, Entries: named(only)})
+		if err != nil {
+			return nil, rest, err
+		}
+		v = g.viewOf(result.Life)
+		entries, rest, err = v.fetchPending(ctx, result.Entries)
+		down := v.down()
+		if s.Holder != "" && len(s.Except)+len(down) > 0 {
+			v.owe(consumer)
+		}
+		if err != nil || len(entries) > 0 || len(result.Entries) == 0 {
+			return entries, cmp.Or(rest, result.Rest), err
+		}
+		s.Except = down
+	}
+	return nil, rest, v.silence()
+}
+
+// repay returns a consumer's pending entries if some may have been passed over, and no ensemble is down now.
+func (g *Group) repay(ctx context.Context, v *view, r Request) ([]*feed.Entry, error) {
+	if !v.settle(r.Consumer) {
+		return nil, nil
+	}
+	entries, rest, err := g.Claim(ctx, r.Consumer, feed.Selection{To: feed.LastID, Count: r.Count, Holder: r.Consumer})
+	if err != nil || rest != (feed.ID{}) {
+		v.owe(r.Consumer)
+	}
+	return entries, err
+}
+
+func (v *view) owe(consumer string) {
+	const mostOwed = 4096 // The others' entries wait to be claimed.
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.owed) < mostOwed {
+		v.owed[consumer] = true
+	}
+}
+
+func (v *view) settle(consumer string) (due bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if due = v.owed[consumer] && !slices.ContainsFunc(v.sources, source.isDown); due {
+		delete(v.owed, consumer)
+	}
+	return due
+}
+
+// fetchPending returns the first of some entries, up to about feed.MaxBytes, without those of ensembles that are down. Rest is the next, or zero.
+func (v *view) fetchPending(ctx context.Context, missing []feed.Pending) (entries []*feed.Entry, rest feed.ID, _ error) {
+	// A node's answer may be cut short. It has at least the first entry that is missing, if it serves that.
+	for bytes, began := 0, time.Now(); len(missing) > 0; {
+		if bytes >= feed.MaxBytes {
+			return entries, missing[0].ID, nil
+		}
+		spans, found := spansOf(missing), map[feed.ID]*feed.Entry{}
+		for _, news := range v.fetch(ctx, spans) {
+			if news.Ensemble == spans[0].Ensemble && news.First > spans[0].From {
+				return nil, rest, feed.Trimmed
+			}
+			for i := range news.Entries {
+				found[news.Entries[i].ID] = &news.Entries[i]
+			}
+		}
+		if found[missing[0].ID] == nil && (time.Since(began) > 2*patience || !wait.For(ctx, pollEvery)) {
+			return nil, rest, errors.Join(ErrUnknown, v.silence())
+		}
+		down := v.down()
+		missing = slices.DeleteFunc(missing, func(p feed.Pending) bool {
+			_, isDown := slices.BinarySearch(down, p.ID.Ensemble())
+			return isDown
+		})
+		for ; len(missing) > 0 && found[missing[0].ID] != nil && bytes < feed.MaxBytes; missing = missing[1:] {
+			entries, bytes = append(entries, found[missing[0].ID]), bytes+found[missing[0].ID].Size()
+		}
+	}
+	return entries, rest, nil
+}
+
+// spansOf returns a span for each run of consecutive entries, in the order of their first ones.
+func spansOf(pending []feed.Pending) (spans []feed.Span) {
+	last := map[int]int{}
+	for _, p := range pending {
+		if i, has := last[p.ID.Ensemble()]; has && spans[i].From+uint64(spans[i].Count) == p.ID.Number() {
+			spans[i].Count++
+		} else {
+			last[p.ID.Ensemble()] = len(spans)
+			spans = append(spans, feed.Span{Ensemble: p.ID.Ensemble(), From: p.ID.Number(), Count: 1})
+		}
+	}
+	return spans
+}

@@ -35,6 +35,8 @@ func (m mutant) suite() string {
 		return "./internal/redis/command" // Its tests take requests through every order of their steps.
 	case strings.HasPrefix(m.name, "marks-position-"):
 		return "./internal/protocol/marks"
+	case strings.HasPrefix(m.name, "recorder-"):
+		return "./internal/protocol/recorder"
 	case pkg == "../client":
 		return "./client"
 	case pkg == "redis/lua":

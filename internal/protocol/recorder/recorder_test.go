@@ -169,6 +169,24 @@ func TestAFullFeedLosesTheOldestEntriesOnItsNode(t *testing.T) {
 	}
 }
 
+func TestAClaimPassesNoEntryOfItsKeyEvenIfTheConsumerHasThat(t *testing.T) {
+	l, token := newLeader(), uint64(0)
+	order := func(o feed.Order) []feed.Pending {
+		token++
+		o.Feed, o.Group, o.Token, o.Life = seats.Name, "g", token, feed.Life{Feed: seats.ID, Token: 1}
+		step := &Step{Order: o, Ensembles: 1}
+		l.run(step)
+		return step.Result.Entries
+	}
+	order(feed.Order{Verb: feed.Create})
+	order(feed.Order{Verb: feed.Deliver, Consumer: "ann", Entries: []feed.Pending{{ID: feed.NewID(5, 0, 0)}, {ID: feed.NewID(5, 0, 1)}}})
+	l.now.Elapsed += 5e6
+	claim := feed.Order{Verb: feed.Claim, Consumer: "bob", Selection: feed.Selection{To: feed.LastID, Count: 1, MinIdle: time.Second}}
+	if lost, next := order(claim), order(claim); len(lost) != 1 || len(next) != 0 {
+		t.Errorf("two claims give %v and %v", lost, next)
+	}
+}
+
 // FuzzOrders sends any orders to a feed's home, as a user who may only read could.
 func FuzzOrders(f *testing.F) {
 	life, entries := feed.Life{Feed: seats.ID, Token: 1}, []feed.Pending{{ID: feed.NewID(5, 1, 0), KeyHash: 3}, {ID: feed.NewID(5, 1, 1), KeyHash: 3}}

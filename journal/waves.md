@@ -47,6 +47,7 @@ The last three changes were run on three streams of random numbers.
 | Losers check again together | | 113 (112–136) | |
 
 On three connections, the last took the p99 at 12,000 from 158 ms (142–176) to 94 (77–96).
+A burst now also counts the takes that are settled but unanswered towards its 16, as the promise does. At 4,000 a second that gave 42 ms (37–43) for 48 (46–50).
 
 ## What lost
 
@@ -70,3 +71,4 @@ so **the aim of twice the p99 before the sell-out cannot be met in the order sen
 | At 12,000 | 138 | 142 | 119 | 27 |
 
 On 3 and 16 connections, up to 19 of about 12,000 requests got `NOTAPPLIED`, since another connection took the units that had been left for them.
+Real processes agree. On the far bad day, 600 orders a second go through three gateways, and a commit takes 60 ms once a zone is lost. The longest wait was then 2.5, 5.6 and 6.0 s in three runs on a busy machine, where a pool of connections has under a second.

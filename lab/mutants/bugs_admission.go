@@ -108,7 +108,7 @@ var sequenceBugs = []mutant{
 	{"passed-basket-goes-by-an-old-check", "a basket gives up for a later one, though that has left it enough",
 		[]edit{{"protocol/admission", "case st.startedLate:", "case true:"}}},
 	{"release-passes-takes", "a take gets what a later release gives back, though few are waiting",
-		[]edit{{"protocol/admission", "isUnsettledTake) <= Crowd {", "isUnsettledTake) <= 1 {"}}},
+		[]edit{{"protocol/admission", "isTake) <= Crowd {", "isTake) <= 1 {"}}},
 }
 
 // The gateway's check that a write's caller is still there.

@@ -22,7 +22,7 @@ import (
 //
 // So a sold-out pool is served in waves: a burst of releases, then as many takes as there are units, and then all the losers together.
 
-// Crowd is how many unsettled takes a slot may have before its releases go in bursts. At a sold-out pool, each release and the take
+// Crowd is how many unanswered takes a slot may have before its releases go in bursts. At a sold-out pool, each release and the take
 // that it serves need several commits, so in strict order a longer queue would only grow. In a burst, all the releases that
 // are waiting go with the first, and their units go to the earliest takes.
 const Crowd = 16
@@ -362,7 +362,7 @@ func (st *stake) mustPark(others neighbours) bool {
 
 func isUnsettledCheck(st *stake) bool { return st.role == checks && !st.place.isSettled() }
 
-func isUnsettledTake(st *stake) bool { return st.role == takes && !st.place.isSettled() }
+func isTake(st *stake) bool { return st.role == takes }
 
 // releaseToFollow returns one that must leave before a basket starts, or nil. At a pool that is empty, that only saves work.
 func (st *stake) releaseToFollow(others neighbours) *Place {
@@ -376,7 +376,7 @@ func (st *stake) releaseToFollow(others neighbours) *Place {
 func (st *stake) basketToFollow(others neighbours) *Place {
 	if st.role == releases && !st.inBurst {
 		return others.nearest(func(earlier *stake) bool {
-			return isUnsettledTake(earlier) || st.endsClaim && isUnsettledCheck(earlier)
+			return isTake(earlier) && !earlier.place.isSettled() || st.endsClaim && isUnsettledCheck(earlier)
 		})
 	}
 	return nil
@@ -393,7 +393,7 @@ func (st *stake) passClaims(others neighbours) {
 
 // beginBurst is for a stake that starts.
 func (st *stake) beginBurst(others neighbours, wakes Wakes) Wakes {
-	if st.role != releases || st.inBurst || count(others.later(), isUnsettledTake) <= Crowd {
+	if st.role != releases || st.inBurst || count(others.lane.stakes, isTake) <= Crowd {
 		return wakes
 	}
 	for i := range min(len(others.later()), mostAhead) {

@@ -22,15 +22,19 @@ func Succession(id quorum.EnsembleID, members quorum.List, preferred quorum.Node
 				return
 			}
 		}
-		// A node's ensembles have evenly spaced ids, which one multiplication does not scatter.
-		mixed := uint32(id) * 0x9e3779b1
-		turn := int((mixed ^ mixed>>15) * 0x85ebca6b >> 16)
+		turn := Scatter(uint32(id))
 		for i := range n {
 			if !yield(rest[(turn+i)%n]) {
 				return
 			}
 		}
 	}
+}
+
+// Scatter returns 16 bits that look random, even for evenly spaced numbers. One multiplication would not do that.
+func Scatter(n uint32) int {
+	n *= 0x9e3779b1
+	return int((n ^ n>>15) * 0x85ebca6b >> 16)
 }
 
 // Order has room for the members of any view. It can lie on the stack, since thousands of elections may need one at once.

@@ -4,22 +4,29 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // A new fleet is divided into cells, each with about as many nodes as a list, that share no ensemble. A node then has the
 // few neighbours and the full frames of the smallest cluster (journal/cheap-fleets.md). Later plans know nothing of cells.
 
-// foundInCells returns the lists of count new ensembles. Neighbouring slots land in different cells.
+// firstInRound returns which of so many hands is dealt the first card in a round. Strict turns would not do: a slot is a CRC, so
+// the ensembles of tags that differ in their last digit, such as a season's shows, are often equal modulo 8.
+func firstInRound(round, hands int) int { return meta.Scatter(uint32(round)) % hands }
+
+// foundInCells returns the lists of count new ensembles. They are dealt out in rounds, so most neighbouring slots land in different cells.
 func (f Fleet) foundInCells(count int) []quorum.List {
 	rule := f.zoneRule(false)
 	cells := f.cells(count, rule)
 	dealt := make([][]int, len(cells))
 	for e := range count {
 		// It goes to the cell whose nodes will then have the least.
-		least := 0
-		for i, cell := range cells {
-			if (len(dealt[i])+1)*len(cells[least].Nodes) < (len(dealt[least])+1)*len(cell.Nodes) {
+		first := firstInRound(e/len(cells), len(cells))
+		least := first
+		for after := range cells {
+			i := (first + after) % len(cells)
+			if (len(dealt[i])+1)*len(cells[least].Nodes) < (len(dealt[least])+1)*len(cells[i].Nodes) {
 				least = i
 			}
 		}

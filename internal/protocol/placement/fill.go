@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// found deals the ensembles out to new copysets, in turn, so that neighbouring slots land
+// found deals the ensembles out to new copysets, in rounds, so that most neighbouring slots land
 // on different nodes.
 func (p *planner) found() {
 	if p.ensembles == 0 {
@@ -14,8 +14,9 @@ func (p *planner) found() {
 	unplaced := p.copyset(nil)
 	for i := range p.setCount {
 		unplaced.ensembles = unplaced.ensembles[:0]
-		for e := i; e < p.ensembles; e += p.setCount {
-			unplaced.ensembles = append(unplaced.ensembles, e)
+		for from := 0; from+i < p.ensembles; from += p.setCount {
+			inRound := min(p.setCount, p.ensembles-from)
+			unplaced.ensembles = append(unplaced.ensembles, from+(firstInRound(from/p.setCount, inRound)+i)%inRound)
 		}
 		set, count := unplaced, len(unplaced.ensembles)
 		for range min(p.peers, len(p.open)) {

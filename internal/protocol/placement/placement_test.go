@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -196,7 +197,8 @@ func TestAFailedNodesLeadershipsScatter(t *testing.T) {
 				heirs[order[1]]++
 			}
 		}
-		if len(heirs) != 4 || slices.Max(slices.Collect(maps.Values(heirs))) > 35 {
+		// An heir is found by a hash, so each gets 26, give or take 4.4.
+		if len(heirs) != 4 || slices.Max(slices.Collect(maps.Values(heirs))) > 42 {
 			t.Errorf("node %v leaves its hundred ensembles to %v", n.ID, heirs)
 		}
 	}
@@ -314,6 +316,26 @@ func (w *world) scatter() {
 			if id := w.Nodes[w.rng.IntN(len(w.Nodes))].ID; !w.lists[e].Has(id) {
 				w.lists[e] = append(w.lists[e], id)
 			}
+		}
+	}
+}
+
+func TestShowsThatAreNumberedInTurnDoNotShareTheirNodes(t *testing.T) {
+	const ensembles, seasons = 4096, 500
+	for _, fleet := range []struct{ nodes, zones int }{{10, 5}, {20, 5}, {40, 5}, {8, 1}} {
+		w := newWorld(fleet.nodes, fleet.zones, 5, ensembles, 1)
+		membersOf := func(season, show int) string {
+			return fmt.Sprint(slices.Sorted(slices.Values(w.lists[slot.Ensemble(slot.Of(fmt.Sprintf("{%d.%d}", season, show)), ensembles)])))
+		}
+		together := 0
+		for season := range seasons {
+			if first := membersOf(season, 0); first == membersOf(season, 1) && first == membersOf(season, 2) && first == membersOf(season, 3) {
+				together++
+			}
+		}
+		// By chance it is one in eight on two cells, and rarer on more.
+		if together > seasons/5 {
+			t.Errorf("on %d nodes, four shows are all on the same five in %d of %d seasons", fleet.nodes, together, seasons)
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,31 +21,13 @@ A pool comes with all its claims, if it or any of them starts with PREFIX. This 
 		Example: "  tutti export /backups/friday --prefix 'seat:e01:' --at 19:30 > e01.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			o := operate.Operator{Out: cmd.ErrOrStderr()}
-			return untilSignal(cmd.Context(), func() error { return o.Export(cmd.Context(), cmd.OutOrStdout(), args[0], prefix, at) })
+			return operate.Operator{Out: cmd.ErrOrStderr()}.Export(cmd.Context(), cmd.OutOrStdout(), args[0], prefix, at)
 		},
 	}
 	cmd.Flags().StringVar(&prefix, "prefix", "", "export the keys that start with this `text`; '' is all")
 	cmd.MarkFlagsOneRequired("prefix")
 	addAtFlag(cmd, "export", &at)
 	return cmd
-}
-
-// untilSignal runs a command that heeds ctx, except while a pipe holds it up. After a signal it waits for that only a moment.
-func untilSignal(ctx context.Context, run func() error) error {
-	result := make(chan error, 1)
-	go func() { result <- run() }()
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-	}
-	select {
-	case err := <-result:
-		return err
-	case <-time.After(500 * time.Millisecond):
-		return errors.New("interrupted, so the command has not finished")
-	}
 }
 
 func addAtFlag(cmd *cobra.Command, verb string, at *time.Time) {

@@ -47,6 +47,6 @@ and it goes on where it stopped. "tutti delete" gives the import up.`,
 		if err != nil {
 			return err
 		}
-		return untilSignal(ctx, func() error { return o.Import(ctx, file, info.Size(), options) })
+		return o.Import(ctx, file, info.Size(), options)
 	})
 }

@@ -42,6 +42,8 @@ type report struct {
 	// Exhausted is set if the node has no room even for overwrites.
 	Exhausted bool `json:",omitzero"`
 	Clock     wallclock.Status
+	// Spare is how much it can be given before it is nearly full.
+	Spare int64 `json:",omitzero"`
 	// UsersCompared says that other nodes have shown its users to be current, before the root could.
 	UsersCompared bool `json:",omitzero"`
 	// Arriving says what the node is waiting for, until its Arrival has ended.
@@ -114,6 +116,8 @@ func (s *Server) report() *report {
 		Aside: status.Aside, Probation: status.Probation, Arriving: s.cfg.Arrival.reason(), UsersCompared: compared,
 		AsideNeighbours: status.AsideNeighbours, Heard: status.Heard, Silent: status.Silent, At: n.Now(),
 	}
+	const keptParts = 20
+	r.Spare = max(status.Headroom-(status.Needed+status.Headroom)/keptParts, 0)
 	for _, p := range status.Peers {
 		switch {
 		case p.Serving:

@@ -112,6 +112,8 @@ type NodeStatus struct {
 	// Keys and Bytes are those of the ensembles that it leads.
 	Keys  int `json:"keys"`
 	Bytes int `json:"bytes"`
+	// Spare is how many bytes more its peers can need before it is 95% full.
+	Spare int64 `json:"spare_bytes"`
 	// Revision is how far gossip has brought its metadata. It is left out until that is confirmed.
 	Revision meta.Revision `json:"revision,omitzero"`
 	// SetAside means that it is kept from leading. One of the warnings says why.
@@ -327,7 +329,7 @@ func (a *assessment) addNode(n *meta.Node) {
 	if r == nil {
 		return
 	}
-	status.Up = true
+	status.Up, status.Spare = true, r.Spare
 	status.Version, status.ClusterVersions = r.Version, r.Versions
 	if r.Confirmed {
 		status.Revision = r.Revision

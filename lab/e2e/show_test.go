@@ -325,6 +325,12 @@ func TestAnImportTakesNoHoldForItsSaleAndRevivesNoOtherShowsClaim(t *testing.T) 
 	s.expect("POOL.GET shared{s}", "[7 0 4")
 	s.expect("POOL.GET limit{bob}", "[6 0 1")
 
+	// Its claims would fit batch by batch, but not together.
+	s.tutti("delete --prefix e1:{ga} --yes")
+	s.do("POOL.SET e1:{ga} 400", "POOL.TAKE e1:{ga} e1:{ga}others 100")
+	s.fails("import --merge "+s.file, "nothing was changed: line")
+	s.expect("POOL.GET e1:{ga}", "[400 0 100")
+
 	// A pool that has gone comes back whole.
 	s.tutti("delete --prefix e1: --yes")
 	s.tutti("delete --prefix shared --yes")
@@ -334,18 +340,27 @@ func TestAnImportTakesNoHoldForItsSaleAndRevivesNoOtherShowsClaim(t *testing.T) 
 
 func TestAnImportThatFillsTheClusterStaysClosedAndCanBeGivenUp(t *testing.T) {
 	t.Parallel()
-	s := staged{fed: fed{Cluster: devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 8, ServeArgs: []string{"--memory-limit=16MiB"}}), t: t, ctx: devtest.Context(t)}}
+	s := staged{fed: fed{Cluster: devtest.Start(t, devcluster.Config{Nodes: 3, Peers: 1, Ensembles: 9, ServeArgs: []string{"--memory-limit=16MiB"}}), t: t, ctx: devtest.Context(t)}}
 	s.connect()
-	s.do("CAS.SET other 0 held PX 900000")
-	var rows strings.Builder
-	for i := range 30_000 {
-		fmt.Fprintf(&rows, "e1:%d,%01000d\n", i, i)
+	s.do("CAS.SET other{r} 0 held PX 900000")
+	// One row lies on one node, and so fills that sooner than the estimate says.
+	importRow := func(seats int, failure string) {
+		var rows strings.Builder
+		for i := range seats {
+			fmt.Fprintf(&rows, "e1:{r}%d,%01000d\n", i, i)
+		}
+		file := filepath.Join(t.TempDir(), "large.csv")
+		devtest.Must(t, os.WriteFile(file, []byte(rows.String()), 0o600))
+		s.fails("import --prefix e1: "+file, failure)
 	}
-	s.file = filepath.Join(t.TempDir(), "large.csv")
-	devtest.Must(t, os.WriteFile(s.file, []byte(rows.String()), 0o600))
-	s.fails("import "+s.file, "out of memory")
+	importRow(50_000, "nothing was changed: the keys do not fit")
+	importRow(20_000, "out of memory")
 	s.expect("GET e1:0", "PREFIXCLOSED")
-	s.expect("SET other sold IFEQ held", "OK")
+	s.expect("SET other{r} sold IFEQ held", "OK")
+	s.fails("open --prefix e1:", "give --yes")
+	s.fails("open --prefix e1 --yes", "no import or delete has closed")
+	s.says("open --prefix e1: --yes", "is open to clients")
+	s.expect("STRLEN e1:{r}0", "1000")
 	s.says("delete --prefix e1: --yes", "is open to clients")
 	s.expect("DBSIZE", "1")
 }

@@ -26,6 +26,8 @@ var showBugs = []mutant{
 		[]edit{{"protocol/bulk", "bytes.Equal(c.Prefix, o.Prefix) && c.Run <= o.Run", "bytes.Equal(c.Prefix, o.Prefix)"}}},
 	{"show-written-by-an-old-run", "a run that has been taken over goes on changing keys",
 		[]edit{{"protocol/bulk", "held == nil || held.Run != o.Run || !held.Is(o.Job) ||", "held == nil ||"}}},
+	{"show-abandoned-half-done", "a second run that is interrupted opens a prefix that the first had half changed",
+		[]edit{{"protocol/bulk", "held.Run, held.Stage == kv.ClosingPrefix", "held.Run, true"}}},
 	{"show-home-opens-first", "the first ensemble forgets a job while others are still closed for it",
 		[]edit{{"protocol/bulk", "if ensemble == Home { return nil }", ""}}},
 	{"show-opens-unrecorded", "a run opens ensembles before it has recorded that the keys are whole",

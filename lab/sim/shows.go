@@ -156,6 +156,11 @@ func (s *show) operate(imports bool, then func(error)) {
 	resume, dismiss := iter.Pull(func(wait func(struct{}) bool) {
 		o.wait = func() bool { return wait(struct{}{}) }
 		_, err := run()
+		if errors.Is(err, errOperatorDies) && s.w.stormy && s.w.chance(0.3) { // It was only interrupted.
+			if opened, _ := command.Abandon(); opened {
+				s.w.reach("job abandoned")
+			}
+		}
 		s.w.note(nil, fmt.Sprintf("%s ends: %.40v", command.Name(), fmt.Sprint(err)))
 		s.operators--
 		then(err)

@@ -32,6 +32,8 @@ type Show struct {
 	kv.Job
 	// Keys counts its items, and Outside those that lack the prefix.
 	Keys, Outside int
+	// Needs is about how much memory one copy of them takes.
+	Needs int64
 	// Cluster is the one that it was exported from, or empty.
 	Cluster string
 
@@ -129,6 +131,8 @@ func (s *Show) add(item *bulk.Item, strays bool) {
 	} else if item.Form == table.PoolForm && strays {
 		p = &piles[outsidePools]
 	}
+	e := table.Entry{Key: item.Key, Value: item.Value, Version: 1, Expiry: item.Timer}
+	s.Needs += e.Needs() + int64(e.HoldAllowance()+len(item.Pool)+item.Reserve)
 	s.pending -= len(p.open.Items)
 	p.open = bulk.Batch{Items: item.Append(p.open.Items), Count: p.open.Count + 1, Strays: p.open.Strays || strays}
 	s.Keys, s.pending = s.Keys+1, s.pending+len(p.open.Items)

@@ -79,7 +79,9 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 	}
 	bar := newBar(o, "kB of the file checked", int(size/1000))
 	bar.quietAtFirst()
-	show, err := backup.ReadShow(ctx, file, options.Prefix, w.Ensembles(), func(read int64) { bar.show(int(max(size-read, 0) / 1000)) })
+	show, err := untilInterrupted(ctx, func() (*backup.Show, error) {
+		return backup.ReadShow(ctx, file, options.Prefix, w.Ensembles(), func(read int64) { bar.show(int(max(size-read, 0) / 1000)) })
+	})
 	if bar.end(); err != nil {
 		return fmt.Errorf("nothing was written: %w", err)
 	}
@@ -89,14 +91,51 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 		o.say("That includes %s outside the prefix, since a pool comes with all its claims. A pool out there that has stayed keeps its capacity and its other claims as they are now.", keys(show.Outside))
 	}
 	command := &bulk.Command{Cluster: w, Job: show.Job, Items: show, Merge: options.Merge, Returns: show.Cluster == w.cluster.Cluster.String()}
+	command.Fits = func(same int) error {
+		return o.checkRoom(ctx, float64(show.Needs)*float64(show.Keys-same)/float64(max(show.Keys, 1)))
+	}
 	same, err := command.Import()
 	if err != nil {
-		return explainStop(ctx, show.Job, err)
+		return w.stop(command, err)
 	}
 	if same > 0 {
 		o.say("Found %s there already, and left those as they were.", keys(same))
 	}
 	o.say("Imported %s. The prefix %q is open to clients.", keys(show.Keys), show.Prefix)
+	return nil
+}
+
+// checkRoom refuses keys that would fill a node, and so stop every other sale. It takes them to be spread evenly.
+func (o Operator) checkRoom(ctx context.Context, bytes float64) error {
+	status, err := o.Client.Status(ctx, false)
+	if err != nil {
+		return err
+	}
+	for _, n := range status.Nodes {
+		if needs := int64(bytes * float64(n.Peers) / float64(status.Ensembles.Total)); n.Up && needs > n.Spare {
+			return fmt.Errorf("the keys do not fit: node %s would need about %s more, and can spare %s; delete keys, raise --memory-limit, or add nodes and rebalance",
+				n.Name, humanize.IBytes(uint64(needs)), humanize.IBytes(uint64(n.Spare)))
+		}
+	}
+	return nil
+}
+
+// OpenPrefix gives up the import or the delete that has closed a prefix, if that is confirmed, and leaves its keys as they are.
+func (o Operator) OpenPrefix(ctx context.Context, prefix string, confirmed bool) error {
+	if !confirmed {
+		return fmt.Errorf("keys may be missing from the prefix %q, so sold seats may show as free; if you have put that right, or will, give --yes", prefix)
+	}
+	w, err := o.newWalk(ctx)
+	if err != nil {
+		return err
+	}
+	switch wasClosed, err := (&bulk.Command{Cluster: w, Job: kv.Job{Prefix: []byte(prefix)}}).GiveUp(); {
+	case err != nil:
+		return fmt.Errorf("the prefix may still be closed, so run this again: %w", err)
+	case !wasClosed:
+		return fmt.Errorf("no import or delete has closed the prefix %q; `tutti status` shows those that are closed", prefix)
+	}
+	o.say("The prefix %q is open to clients, with its keys as they were left.", prefix)
 	return nil
 }
 
@@ -127,7 +166,7 @@ func (o Operator) Delete(ctx context.Context, prefix string, confirmed bool) err
 	deleted, err := command.Delete()
 	switch {
 	case err != nil:
-		return explainStop(ctx, command.Job, err)
+		return w.stop(command, err)
 	case deleted < 0:
 		o.say("An earlier run had finished deleting, so keys that clients have made since then stay. The prefix %q is open to clients.", prefix)
 	default:
@@ -165,13 +204,22 @@ func (o Operator) describe(prefix string, t bulk.Tally) {
 	}
 }
 
-func explainStop(ctx context.Context, job kv.Job, err error) error {
+// stop explains why a command has failed. One that is interrupted before it has changed a key opens its prefix again.
+func (w *walk) stop(command *bulk.Command, err error) error {
+	job := command.Job
 	if _, refused := errors.AsType[bulk.Refusal](err); refused {
 		return fmt.Errorf("nothing was changed: %w", err)
 	} else if errors.Is(err, bulk.ErrTakenOver) {
 		return fmt.Errorf("%w, so this one has stopped; `tutti status` shows whether %q is still closed", err, job.Prefix)
-	} else if ctx.Err() != nil {
-		err = errors.New("interrupted")
+	} else if !command.Began() {
+		return fmt.Errorf("this run has changed no key, and closed none: %w", err)
+	} else if w.ctx.Err() != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(w.ctx), patience)
+		defer cancel()
+		w.ctx, err = ctx, errors.New("interrupted")
+		if opened, _ := command.Abandon(); opened {
+			return fmt.Errorf("interrupted before any key was changed; the prefix %q is open to clients", job.Prefix)
+		}
 	}
 	return fmt.Errorf("%w\nThe %s has not finished, so the prefix %q may be closed to clients. %s", err, job.Name(), job.Prefix, wayOut(string(job.Prefix), job.Name()))
 }
@@ -181,7 +229,7 @@ func wayOut(prefix, job string) string {
 	if job == "delete" {
 		return "To finish it: " + deletion
 	}
-	return "Run the same import again, or give it up, and delete all the prefix's keys: " + deletion
+	return "Run the same import again. To give it up, see `tutti open --help`, or delete all the prefix's keys: " + deletion
 }
 
 // shellWord quotes text for a shell, and keeps control characters from the terminal.

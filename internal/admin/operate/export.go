@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -18,10 +19,33 @@ func (o Operator) Export(ctx context.Context, to io.Writer, dir, prefix string, 
 	defer b.Close()
 	describeBackup(o, b, at)
 	bar := newBar(o, "keys read", b.Total().Keys)
-	keys, err := b.Export(ctx, to, prefix, bar.show)
+	keys, err := untilInterrupted(ctx, func() (int, error) { return b.Export(ctx, to, prefix, bar.show) })
 	if bar.end(); err != nil {
 		return fmt.Errorf("the export is incomplete: %w", err)
 	}
 	o.say("Exported %s.", count(keys, "key"))
 	return nil
+}
+
+// untilInterrupted is for work that heeds ctx, except while a pipe holds it up. It is then left behind, and the process must end.
+func untilInterrupted[T any](ctx context.Context, work func() (T, error)) (none T, _ error) {
+	var result T
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = work()
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		if ctx.Err() == nil {
+			return result, err
+		}
+	case <-ctx.Done():
+		select {
+		case <-ended:
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+	return none, errors.New("interrupted")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
@@ -58,8 +59,13 @@ type Command struct {
 	// Items is nil for a delete. Merge lets an import leave other keys under its prefix, and Returns is as in Order.
 	Items          File
 	Merge, Returns bool
+	// Fits, unless nil, says why the cluster has no room for the Items, of which so many are there already.
+	Fits func(same int) error
 
 	run uint64
+	// untouched is set while this run has the prefix, and neither it nor an earlier one can have changed a key.
+	untouched bool
+	began     bool
 }
 
 // Survey counts what a delete would meet, and reports whether the prefix is closed anywhere.
@@ -121,11 +127,11 @@ func (c *Command) carryOut(check func() error, work func(done []int) error) (wor
 	if err != nil || finished {
 		return false, err
 	}
-	stage, done, err := c.close()
-	if err == nil && stage == kv.ClosingPrefix && check != nil {
+	done, err := c.close()
+	if err == nil && c.untouched && check != nil {
 		err = check()
 		if _, refused := errors.AsType[Refusal](err); refused {
-			if failure := c.end(kv.Abandoned); failure != nil {
+			if _, failure := c.Abandon(); failure != nil {
 				return false, fmt.Errorf("%v, and then: %w", err, failure)
 			}
 		}
@@ -134,12 +140,42 @@ func (c *Command) carryOut(check func() error, work func(done []int) error) (wor
 		_, err = c.order(Order{Verb: Advance, Ensemble: Home, Stage: kv.ChangingKeys})
 	}
 	if err == nil {
+		c.untouched = false
 		err = work(done)
 	}
 	if err == nil {
 		err = c.end(kv.Finished)
 	}
 	return true, err
+}
+
+// Abandon follows an error. It opens the prefix if no key has been changed yet, and reports whether it has.
+func (c *Command) Abandon() (opened bool, err error) {
+	if !c.untouched {
+		return false, nil
+	}
+	err = c.end(kv.Abandoned)
+	return err == nil, err
+}
+
+// Began reports whether this run may have closed the prefix.
+func (c *Command) Began() bool { return c.began }
+
+// GiveUp opens the prefix with its keys as they are, whatever job has it. It reports false if none has.
+func (c *Command) GiveUp() (wasClosed bool, err error) {
+	home, err := c.order(Order{Verb: Look, Ensemble: Home})
+	held := closureOf(home.Closures, c.Prefix)
+	if err != nil || held == nil {
+		return false, err
+	} else if isOver(held) {
+		return true, c.open(held.Run)
+	}
+	// Taking the job over keeps its last run from changing keys once clients are in.
+	c.Job = held.Job
+	if _, err := c.close(); err != nil {
+		return true, err
+	}
+	return true, c.end(kv.Abandoned)
 }
 
 // takeStock returns the home's closure of the prefix, or nil. If the job that has it is over, it opens the prefix first,
@@ -169,13 +205,13 @@ func obstacle(home kv.Closures, job kv.Job) error {
 	return nil
 }
 
-// close returns the job's stage, and how far it has got in each ensemble, once all are closed for this run.
-func (c *Command) close() (stage kv.Stage, done []int, err error) {
+// close returns how far the job has got in each ensemble, once all are closed for this run.
+func (c *Command) close() (done []int, err error) {
 	done = make([]int, c.Ensembles())
 	// An ensemble turns a run down if a later one, perhaps of another prefix, has ended there. It then needs a new number.
 	for err = ErrTakenOver; errors.Is(err, ErrTakenOver); {
-		if stage, err = c.begin(); err != nil {
-			return 0, nil, err
+		if err = c.begin(); err != nil {
+			return nil, err
 		}
 		err = c.Each("closed", func(ensemble int) error {
 			a, err := c.order(Order{Verb: Close, Ensemble: ensemble})
@@ -185,29 +221,30 @@ func (c *Command) close() (stage kv.Stage, done []int, err error) {
 			return err
 		})
 	}
-	return stage, done, err
+	return done, err
 }
 
 // begin gives the run a new number. One that had a number gets none if it has been taken over.
-func (c *Command) begin() (kv.Stage, error) {
+func (c *Command) begin() error {
 	home, err := c.order(Order{Verb: Look, Ensemble: Home})
 	if err == nil && c.run != 0 && runOf(closureOf(home.Closures, c.Prefix)) != c.run {
-		return 0, ErrTakenOver
+		return ErrTakenOver
 	}
 	for err == nil {
 		held := closureOf(home.Closures, c.Prefix)
 		if isOver(held) {
-			return 0, ErrTakenOver
+			return ErrTakenOver
 		} else if err := obstacle(home.Closures, c.Job); err != nil {
-			return 0, err
+			return err
 		}
+		c.began = true
 		if home, err = c.Do(Order{Verb: Begin, Ensemble: Home, Job: c.Job, Run: runOf(held), Ended: home.Ended}); err == nil && !home.Outdated {
 			held = closureOf(home.Closures, c.Prefix)
-			c.run = held.Run
-			return held.Stage, nil
+			c.run, c.untouched = held.Run, held.Stage == kv.ClosingPrefix
+			return nil
 		}
 	}
-	return 0, err
+	return err
 }
 
 // end records that the keys are whole before it opens any. So no later run writes where clients have been let in.
@@ -241,21 +278,9 @@ func (c *Command) check() (same int, err error) {
 		return 0, err
 	}
 	each := make([]int, c.Ensembles())
-	err = c.Each("compared", func(ensemble int) error {
-		for _, late := range []bool{false, true} {
-			for batch, err := range c.Items.Batches(ensemble, late) {
-				var a Answer
-				if err == nil && (batch.Strays || found.Keys()+found.Replies > 0) {
-					a, err = c.order(Order{Verb: Compare, Ensemble: ensemble, Items: batch.Items})
-				}
-				if each[ensemble] += a.Same; err != nil {
-					return err
-				} else if a.Conflict != "" {
-					return Refusal{errors.New(a.Conflict)}
-				}
-			}
-		}
-		return nil
+	err = c.Each("compared", func(ensemble int) (err error) {
+		each[ensemble], err = c.compare(ensemble, found.Keys()+found.Replies == 0)
+		return err
 	})
 	for _, n := range each {
 		same += n
@@ -264,7 +289,37 @@ func (c *Command) check() (same int, err error) {
 		err = Refusal{fmt.Errorf("the prefix %q has other keys than the file's, %d in all; delete those, or give --merge, "+
 			"which keeps them, but closes them to clients during the import", c.Prefix, others)}
 	}
+	if err == nil && c.run == 0 && c.Fits != nil {
+		if err = c.Fits(same); err != nil {
+			err = Refusal{err}
+		}
+	}
 	return same, err
+}
+
+// compare rehearses an ensemble's batches or, if the prefix is empty, those that stray from it.
+func (c *Command) compare(ensemble int, isEmpty bool) (same int, err error) {
+	taken := map[string]int64{}
+	for _, late := range []bool{false, true} {
+		for batch, err := range c.Items.Batches(ensemble, late) {
+			var a Answer
+			if err == nil && (batch.Strays || !isEmpty) {
+				a, err = c.order(Order{Verb: Compare, Ensemble: ensemble, Items: batch.Items})
+			}
+			if err != nil {
+				return 0, err
+			} else if at := slices.IndexFunc(a.Takes, func(t Take) bool { return taken[string(t.Pool)] > t.Left }); at >= 0 {
+				a.Conflict = conflict(a.Takes[at].Line, a.Takes[at].Key, kv.ErrPoolIsShort)
+			}
+			if same += a.Same; a.Conflict != "" {
+				return 0, Refusal{errors.New(a.Conflict)}
+			}
+			for _, t := range a.Takes {
+				taken[string(t.Pool)] += t.Amount
+			}
+		}
+	}
+	return same, nil
 }
 
 func (c *Command) write(ensemble int, late bool, done int) error {

@@ -61,6 +61,19 @@ type Answer struct {
 	// Found is for Count. Same counts the Items with the prefix that were there already.
 	Found Tally `json:",omitzero"`
 	Same  int   `json:",omitzero"`
+	// Takes is for Compare, which cannot tell what earlier batches would have taken.
+	Takes []Take `json:",omitzero"`
+}
+
+// A Take is a claim that an import would make, and what that and the batch's earlier ones would leave of its pool.
+type Take struct {
+	Line         int
+	Key, Pool    []byte
+	Amount, Left int64
+}
+
+func conflict(line int, key []byte, cause error) string {
+	return fmt.Sprintf("line %d: the key %q %v", line, key, cause)
 }
 
 // A Tally counts what a delete would meet.
@@ -223,10 +236,12 @@ func (s *Step) put(tx kv.Raw, items []Item, timersFrom elapsed.Time) {
 		}
 		switch same, err := tx.Put(&item.Item); {
 		case err != nil:
-			s.Conflict = fmt.Sprintf("line %d: the key %q %v", item.Line, item.Key, err)
+			s.Conflict = conflict(item.Line, item.Key, err)
 			return
 		case same && bytes.HasPrefix(item.Key, s.order.Prefix):
 			s.Same++
+		case !same && item.Form == table.ClaimForm && s.order.Verb == Compare:
+			s.Takes = append(s.Takes, Take{item.Line, item.Key, item.Pool, item.Amount, tx.LeftFor(&item.Item)})
 		}
 	}
 }

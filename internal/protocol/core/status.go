@@ -18,6 +18,8 @@ import (
 type Status struct {
 	Leaving, DiskStalled, Full, Exhausted bool
 	Clock                                 wallclock.Status
+	// Needed and Headroom are as in ensemble.Env.
+	Needed, Headroom int64
 	// OldDisk is set from when a neighbour shows that the disk is an old copy until the node has caught up.
 	OldDisk bool
 	// Aside says why the node is set aside, and is empty if it is not.
@@ -74,6 +76,7 @@ func (c *Core) Status() Status {
 	s := Status{Leaving: c.leaving, Clock: c.wall.Status(), DiskStalled: env.Health.Stalled, Full: env.Now < c.seemsFullUntil,
 		Exhausted: env.Health.Room >= room.Exhausted,
 		Lost:      env.Lost, Elections: slices.Clone(c.elections[max(0, len(c.elections)-recentElections):])}
+	s.Needed, s.Headroom = env.Needed, env.Headroom
 	s.Aside, s.OldDisk = c.monitor.reason(), c.lineage.book.Old()
 	s.Probation = s.Aside != "" && !c.monitor.ailing
 	s.AsideNeighbours = c.monitor.asideNeighbours()

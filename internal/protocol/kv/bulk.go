@@ -28,7 +28,7 @@ type Item struct {
 var (
 	errItemDiffers = errors.New("exists already, with another value, timer or guard")
 	errNoPool      = errors.New("is a claim, but its pool's key holds something else")
-	errPoolIsShort = errors.New("is a claim, but its pool has too few left")
+	ErrPoolIsShort = errors.New("is a claim, but its pool has too few left")
 )
 
 // Put writes an item with a fresh version. It leaves a key as it is if that equals the item, and reports so.
@@ -92,7 +92,7 @@ func (ps Pools) putClaim(item *Item) error {
 	if used := p.used() + item.Amount; p.taking > 0 && used > p.takingUpTo {
 		ps.block(p.key, taking)
 	} else if used > max(p.capacity, item.Used) {
-		return errPoolIsShort
+		return ErrPoolIsShort
 	}
 	asTaken := pool{key: p.key, capacity: item.Capacity}
 	e := table.Entry{Key: item.Key, Value: asTaken.claimFor(item.Amount), Version: ps.basis.Next, Expiry: ps.claimTimer(item.Timer), Kind: table.Pooled}
@@ -107,6 +107,13 @@ func (ps Pools) putClaim(item *Item) error {
 func (r Raw) AllKeys() *table.Table {
 	r.depends = r.basis.Next - 1
 	return r.basis.Keys
+}
+
+// LeftFor returns how much more could be taken from the pool of a claim that has just been Put.
+func (r Raw) LeftFor(claim *Item) int64 {
+	var p pool
+	p.open(r.Txn, claim.Pool)
+	return max(p.capacity, claim.Used) - p.used()
 }
 
 // Purge deletes a string or a claim. It makes a pool end with its last claim, so the two may come in any order.

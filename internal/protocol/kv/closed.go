@@ -50,7 +50,7 @@ const (
 	// ClosingPrefix means that no key has been changed yet, and ChangingKeys that some may have been.
 	ClosingPrefix Stage = iota
 	ChangingKeys
-	// Finished and Abandoned mean that the keys are whole, so ensembles are being opened.
+	// Finished and Abandoned mean that the keys will not be changed again, so ensembles are being opened.
 	Finished
 	Abandoned
 )

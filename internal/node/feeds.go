@@ -6,12 +6,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
-	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/recorder"
 )
 
@@ -73,23 +71,13 @@ func (n *Node) doChores(chores []recorder.Chore) {
 	}
 	for i := 0; i < len(chores) && awaitTurn(0); i++ {
 		running.Go(func() error {
-			for chore := chores[i]; n.runInLane(chore.Ensemble, chore.Task) && awaitTurn(chore.Changes()) && !chore.Done(); {
+			for chore := chores[i]; ; {
+				outcome, _ := n.Run(n.closing, chore.Ensemble, chore.Task)
+				if outcome != kv.Done || !awaitTurn(chore.Changes()) || chore.Done() {
+					return nil
+				}
 			}
-			return nil
 		})
 	}
 	_ = running.Wait() // There are no errors.
-}
-
-// runInLane is Run under the lock of one lane. It reports whether the op was done. If not, it may still be running.
-func (n *Node) runInLane(id quorum.EnsembleID, op kv.Op) bool {
-	outcome := make(chan kv.Outcome, 1)
-	first, _ := slot.Range(int(id), n.ensembles)
-	n.Submit([]*kv.Request{{Op: op, Slot: first, Pass: kv.Pass{Early: true}, Finish: func(o kv.Outcome, _ quorum.NodeID) { outcome <- o }}})
-	select {
-	case o := <-outcome:
-		return o == kv.Done
-	case <-n.closing.Done():
-		return false
-	}
 }

@@ -55,18 +55,18 @@ type GroupStatus struct {
 	Warning string `json:"warning,omitzero"`
 }
 
-// feedQuestion has, for each feed's ID and each of its groups, the first unacknowledged entries in the ensembles that a node serves.
+// feedQuestion has, for each feed's ID and each of its groups, the first unacknowledged entries in the ensembles that a node holds.
 // The node answers an empty one with those ensembles and its groups, and any other with the lags.
 type feedQuestion map[uint64][]map[quorum.EnsembleID]uint64
 
 // feedReport is what one node has of one feed.
 type feedReport struct {
-	Serves  []quorum.EnsembleID
-	Entries uint64
-	Memory  int64
-	IsHome  bool
-	Groups  []recorder.Standing
-	Lags    []recorder.Lag
+	Holds, Serves []quorum.EnsembleID
+	Entries       uint64
+	Memory        int64
+	IsHome        bool
+	Groups        []recorder.Standing
+	Lags          []recorder.Lag
 }
 
 func (s *Server) reportFeeds(_ context.Context, q feedQuestion) (map[uint64]*feedReport, error) {
@@ -84,7 +84,7 @@ func (s *Server) reportFeeds(_ context.Context, q feedQuestion) (map[uint64]*fee
 			continue
 		}
 		for _, stock := range stocks {
-			if stock.Serves {
+			if r.Holds = append(r.Holds, stock.Ensemble); stock.Serves {
 				r.Serves, r.Entries = append(r.Serves, stock.Ensemble), r.Entries+stock.Next-stock.First
 			}
 		}
@@ -134,29 +134,28 @@ func (s *Server) surveyFeeds(ctx context.Context, silent func(*meta.Node) bool) 
 	nodes := slices.DeleteFunc(slices.Clone(state.Nodes()), silent)
 	reports := s.askAboutFeeds(ctx, nodes, func(quorum.NodeID) feedQuestion { return feedQuestion{} })
 	all, standings := make([]FeedStatus, len(feeds)), map[uint64][]recorder.Standing{}
-	// Nodes answer at different moments, so two may have served the same ensemble.
-	servers := map[uint64]map[quorum.EnsembleID]quorum.NodeID{}
 	for i, f := range feeds {
 		status := FeedStatus{Feed: Feed{f.Name, f.Prefixes, f.Keep, f.MaxMemory}, Ensembles: state.Cluster.Ensembles}
-		servers[f.ID] = map[quorum.EnsembleID]quorum.NodeID{}
-		for id, byFeed := range reports {
+		// Nodes answer at different moments, so two may have served the same ensemble.
+		served := map[quorum.EnsembleID]bool{}
+		for _, byFeed := range reports {
 			r := cmp.Or(byFeed[f.ID], new(feedReport))
 			for _, ensemble := range r.Serves {
-				servers[f.ID][ensemble] = id
+				served[ensemble] = true
 			}
 			if status.Entries, status.Memory = status.Entries+r.Entries, max(status.Memory, r.Memory); r.IsHome {
 				status.Groups, standings[f.ID] = []GroupStatus{}, r.Groups
 			}
 		}
-		status.Recording = len(servers[f.ID])
+		status.Recording = len(served)
 		all[i] = status
 	}
 	nodes = slices.DeleteFunc(nodes, func(n *meta.Node) bool { return reports[n.ID] == nil })
-	reports = s.askAboutFeeds(ctx, nodes, func(id quorum.NodeID) feedQuestion { return askForLags(id, standings, servers) })
+	lags := s.askAboutFeeds(ctx, nodes, func(id quorum.NodeID) feedQuestion { return askForLags(reports[id], standings) })
 	for i, f := range feeds {
 		for g, standing := range standings[f.ID] {
 			var lag recorder.Lag
-			for _, byFeed := range reports {
+			for _, byFeed := range lags {
 				if r := byFeed[f.ID]; r != nil && g < len(r.Lags) {
 					lag.Add(r.Lags[g])
 				}
@@ -167,16 +166,14 @@ func (s *Server) surveyFeeds(ctx context.Context, silent func(*meta.Node) bool) 
 	return all
 }
 
-func askForLags(node quorum.NodeID, standings map[uint64][]recorder.Standing, servers map[uint64]map[quorum.EnsembleID]quorum.NodeID) feedQuestion {
+func askForLags(reports map[uint64]*feedReport, standings map[uint64][]recorder.Standing) feedQuestion {
 	q := feedQuestion{}
-	for id, served := range servers {
+	for id, r := range reports {
 		q[id] = nil
 		for _, standing := range standings[id] {
 			positions := map[quorum.EnsembleID]uint64{}
-			for ensemble, server := range served {
-				if server == node {
-					positions[ensemble] = standing.Unacknowledged[ensemble]
-				}
+			for _, ensemble := range r.Holds {
+				positions[ensemble] = standing.Unacknowledged[ensemble]
 			}
 			q[id] = append(q[id], positions)
 		}

@@ -15,7 +15,7 @@ import (
 // Rest is where to go on, or zero at the end.
 //
 // It waits out a failover, and passes over ensembles that are down for longer. A consumer that asks for its own entries takes
-// the end for all of them, so a later Read gives it any that were passed over.
+// the end for all of them, so a later Read gives it any that were passed over, for their ensembles or for earlier entries of their keys.
 func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, only ...feed.ID) (entries []*feed.Entry, rest feed.ID, _ error) {
 	// Each try but the last finds more ensembles down.
 	const tries = 3
@@ -32,7 +32,7 @@ func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, on
 		v = g.viewOf(result.Life)
 		entries, rest, err = v.fetchPending(ctx, result.Entries)
 		down := v.down()
-		if s.Holder != "" && len(s.Except)+len(down) > 0 {
+		if s.Holder != "" && (result.Passed || len(s.Except)+len(down) > 0) {
 			v.owe(consumer)
 		}
 		if err != nil || len(entries) > 0 || len(result.Entries) == 0 {

@@ -196,6 +196,7 @@ func TestAGroupKeepsAKeysEntriesInOrderAmongItsConsumers(t *testing.T) {
 	is(f.read("bob", ">", 0))
 	is(f.read("ann", ">", 0))
 	is(f.read("ann", first[0].ID, 0))
+	is(f.read("ann", ">", 0), "hall:{a}k 1", "hall:{a}k 2") // The page has left one out.
 	is(f.read("ann", "0", 0), "hall:{a}k 1", "hall:{a}k 2")
 	is(claim("bob", first[1].ID, 5))
 	f.expect("XCLAIM feed:seats g bob 0 "+first[1].ID, "[]")
@@ -206,7 +207,7 @@ func TestAGroupKeepsAKeysEntriesInOrderAmongItsConsumers(t *testing.T) {
 	f.expect("XPENDING feed:seats g IDLE 600000 - + 10", "[]")
 	f.expect("XAUTOCLAIM feed:seats g eve 600000 0", "[0-0 [] []]")
 	f.expect("XGROUP DELCONSUMER feed:seats g bob", "ERR the consumer has pending")
-	if p := f.stock.XPendingExt(f.ctx, &redis.XPendingExtArgs{Stream: seats, Group: "g", Start: "-", End: "+", Count: 9, Consumer: "bob"}).Val(); len(p) != 1 || p[0].RetryCount != 4 {
+	if p := f.stock.XPendingExt(f.ctx, &redis.XPendingExtArgs{Stream: seats, Group: "g", Start: "-", End: "+", Count: 9, Consumer: "bob"}).Val(); len(p) != 1 || p[0].RetryCount != 5 {
 		t.Errorf("bob has %v", p)
 	}
 	f.ack(first[0])

@@ -140,7 +140,9 @@ type Result struct {
 	Cursors []Cursor
 	Entries []Pending
 	// Rest is the first entry that a Selection has left out for its Count, or zero.
-	Rest    ID
+	Rest ID
+	// Passed is set if a Claim has left out an entry for an earlier one of its key.
+	Passed  bool
 	Holders []Holder
 }
 
@@ -208,14 +210,14 @@ func ReadOrder(r *codec.Reader) Order {
 func (s *Result) Append(b []byte) []byte {
 	b = codec.AppendInt(s.Life.append(codec.AppendUint(b, s.Fault)), s.Now)
 	b = s.Rest.append(AppendPending(appendList(b, s.Cursors, Cursor.append), s.Entries))
-	return appendList(b, s.Holders, func(h Holder, b []byte) []byte {
+	return appendList(codec.AppendBool(b, s.Passed), s.Holders, func(h Holder, b []byte) []byte {
 		return h.Last.append(h.First.append(codec.AppendUint(codec.AppendBytes(b, h.Consumer), h.Count)))
 	})
 }
 
 // ReadResult decodes what Result.Append wrote.
 func ReadResult(r *codec.Reader) Result {
-	return Result{Fault(r.UintUpTo(int(Outdated))), readLife(r), r.Int(), readList(r, slot.Count, readCursor), ReadPending(r), readID(r),
+	return Result{Fault(r.UintUpTo(int(Outdated))), readLife(r), r.Int(), readList(r, slot.Count, readCursor), ReadPending(r), readID(r), r.Bool(),
 		readList(r, MaxPending, func(r *codec.Reader) Holder { return Holder{readName(r), r.UintUpTo(MaxPending), readID(r), readID(r)} })}
 }
 

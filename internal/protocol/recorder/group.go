@@ -227,6 +227,7 @@ func (s *Step) pick() {
 		wanted = wanted && (len(named) == 0 || named[p.ID])
 		if !wanted && !repeated || claims && passedKeys[p.KeyHash] {
 			passedKeys[p.KeyHash] = true
+			s.Result.Passed = s.Result.Passed || wanted
 			continue
 		}
 		if len(s.Result.Entries) == o.Count {

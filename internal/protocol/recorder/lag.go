@@ -64,28 +64,31 @@ func (l *Lag) Add(o Lag) {
 }
 
 // LagOf measures a group in the ensembles that a node serves, given all the node's stocks of the feed. Read runs an op in one.
+// Used counts the other stocks too, since a follower that is full has their leaders trim.
 func LagOf(f *meta.Feed, stocks []Stock, unacknowledged map[quorum.EnsembleID]uint64, now table.Wall, read func(quorum.EnsembleID, kv.Op)) (l Lag) {
 	oldest := milliseconds(now)
-	var served, unread float64
+	var known, unread float64
 	for _, s := range stocks {
 		from, asked := unacknowledged[s.Ensemble]
 		if !asked {
 			continue
 		}
-		if served += float64(s.Bytes); from < s.Next {
+		if known += float64(s.Bytes); from >= s.Next {
+			continue
+		}
+		kept := max(from, s.First)
+		if unread += float64(s.Bytes) * float64(s.Next-kept) / float64(max(s.Next-s.First, 1)); s.Serves {
 			l.Entries, l.Trimmed = l.Entries+s.Next-from, l.Trimmed || from < s.First
-			from = max(from, s.First)
-			unread += float64(s.Bytes) * float64(s.Next-from) / float64(max(s.Next-s.First, 1))
-			when := timeOf{feed: f.ID, number: from, time: oldest}
+			when := timeOf{feed: f.ID, number: kept, time: oldest}
 			read(s.Ensemble, &when)
 			oldest = min(oldest, when.time)
 		}
 	}
-	if l.Entries == 0 {
+	if l.Entries == 0 && unread == 0 {
 		return l
 	}
 	// An even pace hides a burst, and counting what is unread hides one ensemble that is stuck.
-	bytes := max(float64(BytesSince(stocks, oldest)), float64(BytesSince(stocks, 0))*unread/max(served, 1))
+	bytes := max(float64(BytesSince(stocks, oldest)), float64(BytesSince(stocks, 0))*unread/max(known, 1))
 	l.Age = time.Duration(milliseconds(now)-oldest) * time.Millisecond
 	l.Used = min(max(l.Age.Seconds()/f.Keep.Seconds(), bytes/float64(trimmedSize(f))), 1)
 	if l.Trimmed {

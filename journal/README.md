@@ -34,6 +34,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [logbook](logbook.md) | a hold could end early on a clone of its machine; why only the machine's memory can tell |
 | [zones](zones.md) | making good a lost zone without giving another a majority; choosing zones for peers and leaders |
 | [veto](veto.md) | how neighbours know that a disk is old; resuming with a majority; why a restart still needs a flag |
+| [bad-day](bad-day.md) | a sold-out pool at a distance; hot rows in the leaders' zone; busy is not sick; a failover's milliseconds |
 | [steward](steward.md) | spreading hot leaders; handing leaderships back; where a failover's time goes |
 | [storms-that-end](storms-that-end.md) | three loops that kept elections going on too little CPU |
 | [room-for-plans](room-for-plans.md) | why no plan overfills a node; a replacement that must stay |

@@ -41,7 +41,7 @@ Five nodes on 16 cores of a quiet machine held about a million seats, under the 
 what has piled up. At a fiftieth of the load, on a shared machine, two freezes took 287 and 291 ms: about 20 for the poll, 15 for the promises, 10 to confirm and 12 to seal.
 
 A profile put each node's share at 70 ms of CPU, all under the whole node's lock, and a sixth of that in building lists of members. Those no longer allocate. The rest is spread thinly.
-A shorter term would gain 44 ms, but would take a stall of 131 ms for a death, which [we have tried](failover.md). Polling before the term ends would gain about 20, and elections in lanes perhaps 30. Neither was built.
+A shorter term would gain 44 ms, but would take a stall of 131 ms for a death, which [we have tried](failover.md). Polling before the term ends would gain about 20, and elections in lanes perhaps 30. The first has [since been built](bad-day.md#a-failovers-milliseconds).
 
 We had not expected that the woken node would get nothing back for 14 s, in five runs of the six and with either build. That fits its being set aside for its lag during the repairs, but we kept no logs.
 

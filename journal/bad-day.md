@@ -58,7 +58,7 @@ At 400 orders a second, the servers' cores were busy for 4,000 to 6,000 µs a re
 | Share of the servers' samples | % |
 |---|--:|
 | System calls | 51 |
-| Go's scheduler and its monitor, with their own system calls | 29 |
+| Go's scheduler and its monitor, with their own system calls | 30 |
 | Syncing and what follows it, likewise | 25 |
 | Heartbeats | 3 |
 

@@ -73,7 +73,7 @@ Sales rise with the offer because the scarce pool is sized by it, and at 20,000 
 
 After the loss of a zone, the longest wait is 1.3 to 1.9 s at 120 or 300 baskets a second, and the jam is gone. What remains is baskets whose ticket lapsed during the failover, and which began again.
 
-The bad day has been run only at 150 orders a second and 20,000 seats, on three cores, which says nothing of its rate or its p99. The lost zone, the reboot and the power cut met their aims, near and far. Hot rows spread in 3.5 s when near. When far, all eight stayed with one leader. A probable cause is that only peers in the leaders' zone may take them, and a cell has one or two there.
+The bad day has been run only at 150 orders a second and 20,000 seats, on three cores, which says nothing of its rate or its p99. The lost zone, the reboot and the power cut met their aims, near and far. Hot rows spread in 3.5 s when near. When far, all eight stayed with one leader. [Later runs](bad-day.md) have the cause.
 
 ## Limits
 

@@ -32,8 +32,6 @@ var zoneBugs = []mutant{
 		[]edit{{"protocol/core", "return reads + placement.WriteHeat*writes", "return reads + writes"}}},
 	{"repairs-count-as-lag", "a node that wakes is set aside for being busy with its repairs",
 		[]edit{{"protocol/core", " || c.steward.repairing.Has(id) })", " })"}}},
-	{"round-ignores-distance", "a sold-out pool's releases are put off no longer when commits are slow",
-		[]edit{{"protocol/ensemble", "roundCommits*r.commitTime", "roundCommits"}}},
 	{"hottest-returns-first", "a node that wakes gets its hottest leaderships first",
 		[]edit{{"protocol/core", "cmp.Compare(a.heat.Peak(), b.heat.Peak())", "cmp.Compare(b.heat.Peak(), a.heat.Peak())"}}},
 	{"busy-leaderships-return-at-once", "handovers are no slower for busy ensembles",

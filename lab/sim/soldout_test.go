@@ -20,7 +20,7 @@ func TestOrdersAtASoldOutShowAreAnsweredWithinAFewCommits(t *testing.T) {
 		p.latency, p.syncTime = commit/8, commit
 		tell(t, p, func(s *story) {
 			s.settle()
-			waits := s.sellAgain(300, 4*ms, 10)
+			waits := s.sellAgain(300, 4*ms, 10, 0)
 			t.Logf("with commits of %v, the p50 is %v, the p99 %v and the longest %v", commit, waits[len(waits)/2], waits[len(waits)*99/100], slices.Max(waits))
 			s.require(slices.Max(waits) < 32*commit, "with commits of %v, an order waits for %v", commit, slices.Max(waits))
 		})
@@ -34,13 +34,26 @@ func TestOrdersAtASoldOutShowAreAnsweredWhenCommitsAreDistant(t *testing.T) {
 	p.latency, p.syncTime, p.lease = ms, 60*ms, admin.DefaultLease
 	tell(t, p, func(s *story) {
 		s.settle()
-		longest := slices.Max(s.sellAgain(150, 40*ms, 8))
+		longest := slices.Max(s.sellAgain(150, 40*ms, 8, 0))
 		s.require(longest < 16*p.syncTime, "an order waits for %v", longest)
 	})
 }
 
+// An exchange waits in the pool's line. Were it put off like a release at its turn, all would wait for it, and it for them.
+func TestExchangesDoNotStallASoldOutShow(t *testing.T) {
+	t.Parallel()
+	p := calm(3, 3)
+	p.latency, p.syncTime = ms/2, 4*ms
+	tell(t, p, func(s *story) {
+		s.settle()
+		longest := slices.Max(s.sellAgain(300, 4*ms, 10, 15))
+		s.require(longest < 32*p.syncTime, "an order waits for %v", longest)
+	})
+}
+
 // sellAgain returns how long the orders have waited, in ascending order. The pool's ensemble has no seat, but is watched for some.
-func (s *story) sellAgain(rounds int, gap time.Duration, ordersPerRound int) (waits []time.Duration) {
+// Some of the releases are exchanges, which take their unit again.
+func (s *story) sellAgain(rounds int, gap time.Duration, ordersPerRound, exchanges int) (waits []time.Duration) {
 	c, won := &caller{w: s.world, findsRoom: true, patience: 200 * ms}, 0
 	send := func(line string, done func(applied bool)) {
 		began := s.now
@@ -60,7 +73,11 @@ func (s *story) sellAgain(rounds int, gap time.Duration, ordersPerRound int) (wa
 	s.watchRowFrom("seat")
 	for i := range (rounds + rounds/4) * ordersPerRound {
 		if round := i / ordersPerRound; i%ordersPerRound == 0 && round < rounds {
-			send(fmt.Sprintf("CAS.DO {a}end%d SET {a}gone%[1]d x IFEQ {b}order%[1]d x DEL {b}order%[1]d DEL {b}kept%[1]d", round), func(applied bool) { s.require(applied, "a release is refused") })
+			release := "CAS.DO {a}end%d SET {a}gone%[1]d x IFEQ {b}order%[1]d x DEL {b}order%[1]d DEL {b}kept%[1]d"
+			if exchanges > 0 && round%(rounds/exchanges) == 0 {
+				release += " TAKE {b}pool {b}other%[1]d 1"
+			}
+			send(fmt.Sprintf(release, round), func(applied bool) { s.require(applied, "a release is refused") })
 		}
 		send(fmt.Sprintf("CAS.DO {a}r%d IFVER {a}seat%[1]d 0 SET {a}seat%[1]d x TAKE {b}pool {b}new%[1]d 1", i), func(applied bool) {
 			if applied {
@@ -70,7 +87,7 @@ func (s *story) sellAgain(rounds int, gap time.Duration, ordersPerRound int) (wa
 		s.pass(gap / time.Duration(ordersPerRound))
 	}
 	s.await("all are answered", func() bool { return c.underWay == 0 })
-	s.require(won == 2*rounds, "%d of %d units are sold again", won, 2*rounds)
+	s.require(won+exchanges == 2*rounds, "%d of %d units are sold again", won+exchanges, 2*rounds)
 	slices.Sort(waits)
 	return waits
 }

@@ -38,11 +38,16 @@ func (t Turn) Began(ago time.Duration) {
 	t.age = elapsed.Time((ago - ago/100).Microseconds())
 }
 
-// noteFree is told of each claim that a run deletes.
+// noteFree is told of each claim that a run deletes. A request that also takes may be in the line itself, and must not wait for that to end.
 func (q *Queue) noteFree(tx *Txn, pool []byte) {
-	if l := q.lineAt(pool); l != nil && len(l.of(depleting)) > 0 {
+	if l := q.lineAt(pool); l != nil && len(l.of(depleting)) > 0 && !q.isTaker(tx) {
 		tx.refills = true
 	}
+}
+
+func (q *Queue) isTaker(tx *Txn) bool {
+	p := q.places[q.orderOf(tx).waiterID]
+	return p != nil && p.wants > 0
 }
 
 // Refills reports whether the run would give units back to a pool at which takers wait.

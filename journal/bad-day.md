@@ -26,6 +26,8 @@ Without the sell-out an order's median is 48 ms, which is two commits of 20 ms a
 | Refuse in hindsight, once an instant is known at which the pool was empty | It needs no rounds, but changes the argument for atomicity. Not built. |
 | **The release comes again for the same round, which may last for 16 commits** | Chosen. In the simulator, with commits of 60 ms, orders ran out of time before, and now wait for at most 0.71 s. On real processes a pool of connections waits for at most 0.83 s. |
 
+An independent test then found that a request which exchanges a claim waited in the line as a taker, and was put off as a release at its turn. Everybody's p90 went from 4 ms to 117 or more. A taker is no longer put off.
+
 **At a gateway, a pipelined connection is still slow** once commits take 60 ms: the longest wait was 4.9 to 7.6 s at 600 orders a second. Its orders must get the results of the order sent, so a wave's winners commit one after another, its losers wait for them, and all later replies wait for those. Letting every release go in a burst changed nothing (6.4 s).
 
 ## Hot rows in the leaders' zone
@@ -63,6 +65,12 @@ At 400 orders a second, the servers' cores were busy for 4,000 to 6,000 µs a re
 | Heartbeats | 3 |
 
 An order is about 16 writes on five peers each. Five nodes share each sync and each packet among many of those. Fifteen nodes at the same rate have a third as many in each, so nearly every write has its own sync, packet and wake-up. The cost falls by itself as the load rises. The benchmark's relay runs on the load's cores, and is no part of it.
+
+## What still limits the p99
+
+[The results](../docs/performance.md#the-bad-day) are from 16 quiet cores. The peak when near rose from 1,428 to 5,376 orders won a second, mostly by changes to the gateway and to overload that other entries describe.
+
+At 1,500 orders a second those cores were three quarters busy, for the reason above, although they carry five times as many. So a near order's median is 24 to 37 ms, of which distance explains 4, and the rest is mostly waiting for a processor. On a pipelined connection each reply also waits for those before it, which doubles the p99. When far, two commits take 40 of the 75 ms, and an order that meets another's marks needs two more. One in four wants a contested seat, and the few of those that win are enough to fill the last percent.
 
 ## A failover's milliseconds
 

@@ -60,7 +60,8 @@ type show struct {
 	subscribers []*viewer
 }
 
-const claimsOfAShow = 5
+// mostOrders keeps a long storm on a fast network within maxEvents.
+const claimsOfAShow, mostOrders = 5, 4000
 
 func (w *world) newShow(prefix string) *show {
 	s := &show{w: w, prefix: prefix, items: make([][]jobs.Item, w.ensembles), pool: prefix + "{" + prefix + "}", fan: &caller{w: w, pass: replaying}}
@@ -110,7 +111,7 @@ func (s *show) begin() {
 				s.operate(w.chance(0.5), func(error) {})
 			}
 		})
-		w.every(w.roundTrips(1), s.buy)
+		w.every(max(w.roundTrips(1), w.storm/mostOrders), s.buy)
 		w.every(w.roundTrips(1)/2, s.probe)
 		w.every(w.storm/20, s.subscribe)
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +20,7 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/bulk"
@@ -390,4 +393,48 @@ func TestOnlyAnAdminImportsOrDeletes(t *testing.T) {
 	s.fails("delete --prefix e1: --yes"+asWriter, "admin")
 	s.fails("delete --prefix= --yes", "the prefix is empty")
 	s.says("delete --prefix e1: --yes", "Deleted 2 keys")
+}
+
+func TestNobodySeesHalfAShowWhileCommandsAndNodesAreKilled(t *testing.T) {
+	s := startStaged(t)
+	c, err := client.Dial(s.ctx, client.Options{Addrs: s.Address()})
+	devtest.Must(t, err)
+	defer c.Close()
+	exists := []string{"EXISTS"}
+	for i := 0; i < stagedSeats; i += 99 {
+		exists = append(exists, fmt.Sprintf("e1:{row%d}:%d", i/50, i))
+	}
+	reading, stop := context.WithCancel(s.ctx)
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer stop()
+	reader.Go(func() {
+		for wait.For(reading, time.Millisecond) {
+			if n, err := c.Do(reading, exists...); err == nil && n != int64(0) && n != int64(len(exists)-1) {
+				t.Errorf("%v of %d seats exist", n, len(exists)-1)
+			}
+		}
+	})
+	for round := range 6 {
+		command := strings.Fields([]string{"delete --prefix e1: --yes", "import " + s.file}[round%2])
+		victim := s.Nodes()[round%3]
+		var fault sync.WaitGroup
+		fault.Go(func() {
+			time.Sleep(rand.N(100 * time.Millisecond))
+			victim.Kill()
+		})
+		// Each run has longer than the last, until one finishes.
+		for life, done := 20*time.Millisecond, false; !done; life += life / 4 {
+			ctx, cancel := context.WithTimeout(s.ctx, life)
+			_, err := s.Admin(ctx, command...)
+			if done = err == nil; !done && (ctx.Err() == nil || s.ctx.Err() != nil) {
+				t.Fatal(err)
+			}
+			cancel()
+		}
+		fault.Wait()
+		devtest.Must(t, victim.Start(s.ctx))
+		devtest.Must(t, s.WaitHealthy(s.ctx))
+	}
+	s.expectAsExported()
 }

@@ -185,6 +185,9 @@ func keys(n int) string {
 func (o Operator) describe(prefix string, t bulk.Tally) {
 	if t.Keys() == 0 {
 		o.say("The prefix %q has no keys to delete.", prefix)
+		if strings.HasSuffix(prefix, "*") {
+			o.say("A prefix is plain text, so leave the * out.")
+		}
 	} else {
 		o.say("The prefix %q has %s, such as %q.", prefix, keys(t.Keys()), t.Sample)
 	}

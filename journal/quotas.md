@@ -54,6 +54,14 @@ A node adds to the sum what its own tables have grown by since it answered that 
 
 These are from a model of the nodes, with the real accounts and messages. We could bound the excess by letting each cell have only its share of what is left in each round. That would hold a skewed user to a 40th of the room at a time, with refusals that are not final, and the rule below protects the others anyway.
 
+An independent test found three faults in this.
+
+| Fault | Cure |
+|---|---|
+| A root's leader woke from a pause and sent its old sums, and a user that had deleted all its keys was refused | A node believes only the sums of the round that it last answered. Nor does it go by its own keys once it has had any sums, since its peers may be behind |
+| After all nodes had restarted, each judged by its own part until the first round, and a user with 4 MiB added 3 to 5 more | Until then, growth must wait if the node's part suggests that the user is over its limit. That is a guess, so it is no final refusal |
+| The rule below went by the leader's own room, so one small node refused users although a majority was nearly empty | It goes by a quorum's room, as a full cluster does |
+
 ## Room for the others, without a setting
 
 The usual rule for shared buffers lets each have a few times what is still free. Saved replies have it already. **Applied as it is, it hurts the wrong seller.** An honest one with 60% of a node is over the line when 7.5% is free, and a flood beside it is not until 4.4% is.

@@ -127,6 +127,24 @@ func TestAUsersLimitHoldsAcrossCellsElectionsAndRestarts(t *testing.T) {
 	})
 }
 
+func TestAUserAtItsLimitCannotGrowWhileTheNodesWaitForTheFirstSums(t *testing.T) {
+	t.Parallel()
+	onStage(t, 6, 3, func(s *story, cast []*node) {
+		s.move(1, cast[3:]...)
+		s.sellAs("ann", quota.Limits{Memory: 200_000}, "{")
+		for _, key := range []string{"{a}large", "{b}large"} {
+			s.exchange("SET " + key + " " + strings.Repeat("x", 110_000))
+		}
+		root := s.root()
+		root.crash()
+		s.powerCut(cast)
+		s.require(s.exchange("SET {b}more x").outcome == kv.Overloaded, "a cell goes by its own half")
+		s.require(s.exchange("SET {b}large "+strings.Repeat("y", 110_000)).outcome == kv.Done, "an overwrite is refused")
+		root.boot()
+		s.await("the refusal is final", func() bool { return s.exchange("SET {b}more x").outcome == kv.OverQuota })
+	})
+}
+
 func TestAUserAtItsLimitPaysWithinItsReserveAndNoMore(t *testing.T) {
 	t.Parallel()
 	for _, outbox := range []string{"{a}", "{b}", "{c}", "{d}"} {

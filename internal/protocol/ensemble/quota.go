@@ -31,38 +31,48 @@ func (u limiting) isCramped() bool {
 		return false
 	}
 	_, may := u.account.MayGrow(u.free(), false)
-	return !may
+	return !may || u.mustWait()
 }
 
-// free returns the room that the ensemble has left, as far as this node has been told. If there is none, it is full for everybody.
+// mustWait reports whether the user may well be over its limit of memory, although this node has yet to be told.
+func (u limiting) mustWait() bool {
+	env := u.lead.peer.env
+	return u.account.IsInDoubt(env.Now, env.Meta().Cluster.Ensembles)
+}
+
+// free returns the room that a quorum has left. If there is none, the ensemble is full for everybody. A refusal is final,
+// so this takes a member to have grown only as much as this node has since it last spoke.
 func (u limiting) free() int64 {
 	env := u.lead.peer.env
-	free := u.lead.headroomAfter(0)
-	if env.Headroom > 0 {
-		free = min(free, env.Headroom)
-	}
+	free := u.lead.headroomBy(func(said shortage) int64 { return said.headroom - max(env.Needed-said.latest, 0) })
 	if free <= 0 {
 		return ampleRoom
 	}
 	return free
 }
 
-// refusal returns why the user may not make a write, or nothing.
-func (u limiting) refusal(tx *kv.Txn) string {
+// admit returns why the user may not make a request's write, or Done.
+func (u limiting) admit(req *kv.Request, tx *kv.Txn) kv.Outcome {
 	if u.account == nil || tx.Urgency() >= kv.Restoring {
-		return ""
+		return kv.Done
 	}
 	if !u.account.MayWrite(u.lead.peer.env.Now) && u.yieldsToRate(tx) {
-		return u.account.Refuse(quota.OverWrites)
+		req.Reason = u.account.Refuse(quota.OverWrites)
+		return kv.OverQuota
 	}
 	// A decision adds only what it has locked, which it could do only while there was room.
 	if !tx.Pass.Cramped || tx.Decides() || tx.IsPaidFor() {
-		return ""
+		return kv.Done
 	}
-	if reason, may := u.account.MayGrow(u.free(), addsHolds(&u.lead.peer.Keys, tx.Changes())); !may && u.grows(tx.Changes()) {
-		return u.account.Refuse(reason)
+	switch reason, may := u.account.MayGrow(u.free(), addsHolds(&u.lead.peer.Keys, tx.Changes())); {
+	case may && !u.mustWait(), !u.grows(tx.Changes()):
+		return kv.Done
+	case may:
+		return kv.Overloaded
+	default:
+		req.Reason = u.account.Refuse(reason)
+		return kv.OverQuota
 	}
-	return ""
 }
 
 // grows reports whether a full cluster would refuse some changes. Like that, it takes away their allowances if they then fit.

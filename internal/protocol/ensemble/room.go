@@ -96,10 +96,13 @@ func (e *Env) NoteHeadroom(id quorum.NodeID, short bool, headroom int64, sharers
 
 // quorumHeadroom returns the most by which a quorum can probably still grow. It takes each of a member's
 // neighbours to have made it grow as much, since its last heartbeat but one, as this node has grown.
-func (l *leadership) quorumHeadroom() int64 { return l.headroomAfter(l.peer.env.Needed) }
+func (l *leadership) quorumHeadroom() int64 {
+	env := l.peer.env
+	return l.headroomBy(func(said shortage) int64 { return said.headroom - said.sharers*max(env.Needed-said.needed, 0) })
+}
 
-// headroomAfter is quorumHeadroom for some value of Env.Needed. For zero it goes by what the members have said alone.
-func (l *leadership) headroomAfter(needed int64) int64 {
+// headroomBy is quorumHeadroom with any estimate of what a neighbour has left.
+func (l *leadership) headroomBy(left func(shortage) int64) int64 {
 	p, env := l.peer, l.peer.env
 	if len(env.shortages) == 0 {
 		return ampleRoom
@@ -113,7 +116,7 @@ func (l *leadership) headroomAfter(needed int64) int64 {
 		case !env.neighbour(id).Up:
 			each[i] = -ampleRoom
 		case short:
-			each[i] = said.headroom - said.sharers*max(needed-said.needed, 0)
+			each[i] = left(said)
 		default:
 			each[i] = ampleRoom
 		}

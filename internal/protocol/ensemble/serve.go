@@ -189,8 +189,8 @@ func (q *queue) start(w waiter) bool {
 	}
 	if w.seq = tx.Depends(); len(changes) == 0 {
 		p.reads++
-	} else if w.Reason = limits.refusal(tx); w.Reason != "" {
-		q.finish(w, kv.OverQuota, 0)
+	} else if refusal := limits.admit(w.Request, tx); refusal != kv.Done {
+		q.finish(w, refusal, 0)
 		return true
 	} else if refusal := l.admit(w, tx); refusal != kv.Done {
 		q.finish(w, refusal, 0)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 )
@@ -31,6 +32,8 @@ type Account struct {
 	shared bool
 	// inAll is its memory in the cluster as of when sum.grown was grownThen. grownAsked is that as of the round under way.
 	inAll, grownThen, grownAsked int64
+	// doubtUntil is zero once a round has given inAll.
+	doubtUntil mono.Time
 	// heldBefore stands in for sum.held while a new Keyspace is being counted.
 	heldBefore Use
 	rate       rate
@@ -61,7 +64,13 @@ func IsRefusal(text string) bool { return strings.HasPrefix(text, "user ") }
 func mebibytes(bytes int64) string { return fmt.Sprintf("%.6g MiB", float64(bytes)/(1<<20)) }
 
 // memory returns the user's in the whole cluster. It lacks only what has changed since the last round in ensembles that have no peer here.
-func (a *Account) memory() int64 { return max(a.inAll+a.sum.grown()-a.grownThen, a.sum.held().all()) }
+// Before the first, it is what this node holds. That is no bound later on, since a peer that is behind may hold keys that have gone.
+func (a *Account) memory() int64 {
+	if a.doubtUntil != 0 {
+		return a.held().all()
+	}
+	return max(a.inAll+a.sum.grown()-a.grownThen, 0)
+}
 
 func (a *Account) held() Use {
 	held := a.sum.held()
@@ -89,6 +98,14 @@ func (a *Account) MayGrow(free int64, addsHolds bool) (Reason, bool) {
 		return OverShare, held.Timed/heldPerFree <= free && held.all()/mostPerFree <= free
 	}
 	return OverShare, held.all()/heldPerFree <= free
+}
+
+// firstSumsWithin is how long a new account waits for a round. Without a root, there may be none.
+const firstSumsWithin = 10 * time.Second
+
+// IsInDoubt reports whether the user's memory is not known yet, and would be over its limit if all of so many ensembles were like this node's.
+func (a *Account) IsInDoubt(now mono.Time, ensembles int) bool {
+	return now < a.doubtUntil && a.user.Memory > 0 && a.sum.held().all()*int64(ensembles)/int64(max(a.keyspace.joined.Load(), 1)) >= a.user.Memory
 }
 
 // MayWrite reports whether the user is within its writes a second.

@@ -59,7 +59,7 @@ func NewBook(revision uint64, users []User, earlier *Book, now mono.Time) *Book 
 			lastOwner++
 			o = lastOwner
 		}
-		a := earlier.find(u)
+		a := earlier.find(u, now)
 		a.renew(u, b.Keyspace, o, shared)
 		b.accounts, b.byName[u.Name] = append(b.accounts, a), a
 	}
@@ -67,13 +67,13 @@ func NewBook(revision uint64, users []User, earlier *Book, now mono.Time) *Book 
 }
 
 // find returns a user's account, or a new one if the name was nobody's or had other keys.
-func (b *Book) find(u User) *Account {
+func (b *Book) find(u User, now mono.Time) *Account {
 	if b != nil {
 		if a := b.byName[u.Name]; a != nil && slices.Equal(a.user.Prefixes, u.Prefixes) {
 			return a
 		}
 	}
-	return new(Account)
+	return &Account{doubtUntil: now.Add(firstSumsWithin)}
 }
 
 // Of returns the account of whoever has logged in under a name. It is nil on a nil Book, and for a node's own requests, which have none.

@@ -23,9 +23,9 @@ type Keyspace struct {
 	// sorted has all of them, so each comes after those that it starts with.
 	sorted []prefix
 	sums   []sum
-	// led counts the tallies that are Leading.
-	led atomic.Int32
-	// unfinished counts those that are in the sums, and have yet to reach the end of their tables.
+	// joined counts the tallies that are in the sums, and led those that are Leading.
+	joined, led atomic.Int32
+	// unfinished counts those of them all that have yet to reach the end of their tables.
 	unfinished atomic.Int32
 }
 

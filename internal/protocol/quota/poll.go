@@ -43,19 +43,17 @@ func (b *Book) Answer(q *Question, now mono.Time) (own Figures, ok bool) {
 	if own.Ensembles > 0 {
 		own.Nodes, own.Counting = 1, b.Counting()
 	}
+	// Sums of any other round may be long out of date, as those of a root's leader that has been paused.
+	current := q.Sums.Round == b.answered && q.Sums.Nodes > 0
 	for i, a := range b.accounts {
-		sums, r, grown := q.Sums.accounts[i], &a.rate, a.sum.grown()
-		wantedHere := r.wanted
-		if b.answered != q.Sums.Round {
-			a.grownAsked, wantedHere = grown, 0
+		sums, r := q.Sums.accounts[i], &a.rate
+		if current && q.Whole {
+			a.inAll, a.grownThen, a.doubtUntil = sums.memory, a.grownAsked, 0
 		}
-		if q.Whole {
-			a.inAll, a.grownThen = sums.memory, a.grownAsked
+		if current {
+			r.wantedElsewhere, r.inAll = max(float64(sums.wanted)/thousandths-r.wanted, 0), float64(sums.taken)/thousandths
 		}
-		if q.Sums.Nodes > 0 {
-			r.wantedElsewhere, r.inAll = max(float64(sums.wanted)/thousandths-wantedHere, 0), float64(sums.taken)/thousandths
-		}
-		a.grownAsked = grown
+		a.grownAsked = a.sum.grown()
 		r.measure(now.Sub(b.answeredAt))
 		r.divide(q.Sums.Nodes, now)
 		own.accounts = append(own.accounts, figure{a.sum.led.load().all(), int64(r.wanted * thousandths), int64(r.taken * thousandths)})

@@ -152,6 +152,25 @@ func TestMemoryIsExactInOneCellAndPassedByAtMostASecondsWritesInMany(t *testing.
 	})
 }
 
+func TestAPausedRootsSumsAndAStalePeersKeysRefuseNobody(t *testing.T) {
+	f := newFleet(5, Limits{Memory: 100_000})
+	taken := f.offer(time.Second, 1000, []int{0})
+	paused := f.poll
+	f.poll = Poll{}
+	// The last node misses the deletes.
+	for _, tally := range f.tallies[0][:4] {
+		tally.Change(0, []byte("a"), Use{Lasting: -1000 * int64(taken)})
+	}
+	f.offer(time.Second, 0, nil)
+	f.poll = paused
+	f.round()
+	for node := range f.books {
+		if !f.write(node) {
+			t.Errorf("node %d refuses a user that has deleted all its keys", node)
+		}
+	}
+}
+
 func TestAFloodGetsItsLimitOfWritesAndASaleBelowThatLosesNone(t *testing.T) {
 	const limit = 2000
 	eachFleet(t, func(t *testing.T, nodes int, used []int) {

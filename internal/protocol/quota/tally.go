@@ -120,7 +120,7 @@ func (t *Tally) join(sign int32) {
 	if t.role == Apart {
 		return
 	}
-	if t.role == Leading {
+	if k.joined.Add(sign); t.role == Leading {
 		k.led.Add(sign)
 	}
 	if t.reached < End {

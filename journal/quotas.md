@@ -73,7 +73,13 @@ In the simulator, the large seller then made no hold at all.
 | Keep the last eighth for keys with timers | Bots' holds have timers |
 | **Judge holds by the user's other holds, and all else by all its keys** | It needs one more counter, and nothing but the entries. Kept |
 
-A flood that holds and confirms has few holds at any time, so holds also stop at 64 times what is free. Such a flood can still stop a *larger* seller's holds before its own. Only `--max-memory` cures that.
+A flood that holds and confirms has few holds at any time, so holds also stop when all the user's keys are some multiple of what is free.
+
+We first let the holds be eight times what is free, and all keys 64 times. An independent test broke that: a flood stored lasting keys, then went on with timed ones, and so pushed the seller with 60% past its 64. It also found that seller's holds taken, and their payments refused for want of a reserve.
+The multiples are now 2 and 256, by which a flood's timed keys leave a third of the room, and a seller with eight ninths still gets in. Payments have a tier of their own.
+
+**No rule that goes by the entries alone can be whole.** A user grows until it is refused, and then anybody who has more of both kinds is refused too. So a flood of real sales still stops a larger seller first.
+The first option in the table has no such flaw, and would be the next thing to build, with the starting points kept in the poll so that a restart loses none.
 
 ## Orders at a limit
 

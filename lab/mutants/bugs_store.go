@@ -159,7 +159,7 @@ var storeBugs = []mutant{
 	{"growth-paced-by-the-leader-alone", "a leader paces growth by its own room, although its followers have less",
 		[]edit{{"protocol/ensemble", "headroom := l.quorumHeadroom()", "headroom := int64(ampleRoom)"}}},
 	{"followers-room-goes-stale", "a leader forgets that its followers have grown since their heartbeats",
-		[]edit{{"protocol/ensemble", "said.headroom - said.sharers*max(env.Needed-said.needed, 0)", "said.headroom"}}},
+		[]edit{{"protocol/ensemble", "said.headroom - said.sharers*max(env.Needed-said.needed, 0)", "said.headroom + 0*env.Needed"}}},
 	{"followers-room-unshared", "each leader hands out all the room of a follower that others lead too",
 		[]edit{{"protocol/ensemble", "said.sharers*max(", "max("}}},
 	{"cramped-repair-goes-on", "a repair keeps second copies until the node has no room to delete",

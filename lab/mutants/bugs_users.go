@@ -29,7 +29,7 @@ var userBugs = []mutant{
 	{"quota-refuses-a-release", "a user who writes too much cannot end a hold across slots",
 		[]edit{{"protocol/participant", "tx.NoteEffect(d.Effect)", ""}}},
 	{"quota-largest-loses-its-holds", "a flood's growth gets a larger seller's holds refused",
-		[]edit{{"protocol/quota", "held.Timed/heldPerFree <= free", "held.all()/heldPerFree <= free"}}},
+		[]edit{{"protocol/quota", "held.Timed/timedPerFree <= free", "held.all()/timedPerFree <= free"}}},
 	{"quota-writes-for-each-node", "each leader allows a user all of its writes a second",
 		[]edit{{"protocol/quota", "r.fillRate = r.limit * r.wanted / (r.wanted + r.wantedElsewhere)", "r.fillRate = r.limit"}}},
 }

@@ -195,17 +195,25 @@ func TestALimitThatIsReachedAtAnyStepLeavesABasketWhole(t *testing.T) {
 
 func TestNoFloodTakesTheRoomForALargerSellersHolds(t *testing.T) {
 	t.Parallel()
-	for _, flood := range []string{"SET {c}%d VALUE", "SET {c}%d VALUE PX 3600000"} {
+	const lasting, timed = "SET {c}%d VALUE", "SET {c}%d VALUE PX 3600000"
+	for _, floods := range [][]string{{lasting}, {timed}, {lasting, timed}} {
 		p := calm(4, 1)
 		p.memoryLimit = 1 << 20
 		onStageWith(t, p, 3, func(s *story, _ []*node) {
-			s.sellAs("large", quota.Limits{}, "{b}")
+			s.sellAs("large", quota.Limits{}, "{a}", "{b}")
 			s.exchange("SET {b}sold " + strings.Repeat("x", 600_000))
 			s.sellAs("bots", quota.Limits{}, "{c}")
-			stored := s.storeUntilRefused(flood)
+			stored := 0
+			for _, flood := range floods {
+				stored += s.storeUntilRefused(flood)
+			}
 			s.user = "large"
+			for _, outbox := range []string{"{b}", "{a}"} {
+				s.exchange("SET {b}seat" + outbox + " held PX 3600000")
+				s.require(s.applies(outbox != "{b}", "pay", fmt.Sprintf("IFEQ {b}seat%s held SET {b}seat%[1]s sold SET %[1]sorder x", outbox)), "a payment without a reserve is refused")
+			}
 			holds := s.storeUntilRefused("SET {b}%d held PX 3600000")
-			s.require(stored > 150 && holds > 30, "%d values were stored, and then %d holds were made", stored, holds)
+			s.require(stored > 150 && holds > 12, "%d values were stored, and then %d holds were made", stored, holds)
 		})
 	}
 }

@@ -30,7 +30,7 @@ func (u limiting) isCramped() bool {
 	if u.account == nil {
 		return false
 	}
-	_, may := u.account.MayGrow(u.free(), false)
+	_, may := u.account.MayGrow(u.free(), quota.ForAnything)
 	return !may || u.mustWait()
 }
 
@@ -64,7 +64,7 @@ func (u limiting) admit(req *kv.Request, tx *kv.Txn) kv.Outcome {
 	if !tx.Pass.Cramped || tx.Decides() || tx.IsPaidFor() {
 		return kv.Done
 	}
-	switch reason, may := u.account.MayGrow(u.free(), addsHolds(&u.lead.peer.Keys, tx.Changes())); {
+	switch reason, may := u.account.MayGrow(u.free(), u.purposeOf(tx)); {
 	case may && !u.mustWait(), !u.grows(tx.Changes()):
 		return kv.Done
 	case may:
@@ -73,6 +73,16 @@ func (u limiting) admit(req *kv.Request, tx *kv.Txn) kv.Outcome {
 		req.Reason = u.account.Refuse(reason)
 		return kv.OverQuota
 	}
+}
+
+func (u limiting) purposeOf(tx *kv.Txn) quota.Growth {
+	switch {
+	case u.effectOf(tx)&table.EndsAHold != 0:
+		return quota.ForAPayment
+	case addsHolds(&u.lead.peer.Keys, tx.Changes()):
+		return quota.ForHolds
+	}
+	return quota.ForAnything
 }
 
 // grows reports whether a full cluster would refuse some changes. Like that, it takes away their allowances if they then fit.
@@ -87,9 +97,10 @@ func (u limiting) grows(changes []table.Entry) bool {
 
 // yieldsToRate reports whether a write is refused to a user who has made too many.
 func (u limiting) yieldsToRate(tx *kv.Txn) bool {
-	if tx.Urgency() == kv.Cancelling || !isRequest(tx) {
-		return false
-	}
+	return tx.Urgency() != kv.Cancelling && isRequest(tx) && !u.effectOf(tx).WindsDown()
+}
+
+func (u limiting) effectOf(tx *kv.Txn) table.Effect {
 	effect := tx.NotedEffect()
 	for _, change := range tx.Changes() {
 		old, _ := u.lead.peer.Keys.Get(change.Key)
@@ -97,7 +108,7 @@ func (u limiting) yieldsToRate(tx *kv.Txn) bool {
 			effect |= table.EffectOf(&old, &change)
 		}
 	}
-	return !effect.WindsDown()
+	return effect
 }
 
 // isRequest reports whether a write is the one by which a client's request takes effect.

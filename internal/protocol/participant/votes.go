@@ -73,7 +73,9 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	for i := range tx.Changes() {
 		vote.Copied += len(tx.Changes()[i].Value)
 	}
-	vote.Effect = tx.NotedEffect()
+	if vote.Effect = tx.NotedEffect(); p.Terms.Conditional {
+		tx.NoteEffect(table.EndsAHold) // It may, in another slot.
+	}
 	vote.Spare = int64(tx.SettleUp(p.Credit))
 	return vote
 }

@@ -80,24 +80,33 @@ func (a *Account) held() Use {
 	return held
 }
 
-// A user may hold heldPerFree times what a node has free. So alone it can have eight ninths, and yet there is always room for one
-// that has less. Its holds are judged by its other holds instead, or a large seller would be the first to lose by another's growth.
-// Confirms turn holds into lasting keys, though, so those too stop at mostPerFree.
-const heldPerFree, mostPerFree = 8, 64
+// Growth is what some is for.
+type Growth uint8
+
+const (
+	ForAnything Growth = iota
+	ForHolds
+	ForAPayment
+)
+
+// A user may have heldPerFree times what a node has free. So alone it can have eight ninths, and yet there is always room for one
+// that has less. But the largest would then be the first to lose by another's growth. So it may go on selling while its holds
+// are within timedPerFree. Sales last, so they stop at soldPerFree, and the payments of the holds that it has by then at twice that.
+const heldPerFree, timedPerFree, soldPerFree = 8, 2, 256
 
 // MayGrow reports whether the user may add to its keys on nodes that have so many bytes free, and if not, why.
-func (a *Account) MayGrow(free int64, addsHolds bool) (Reason, bool) {
+func (a *Account) MayGrow(free int64, g Growth) (Reason, bool) {
 	if a.user.Memory > 0 && a.memory() >= a.user.Memory {
 		return OverMemory, false
 	}
-	if !a.shared {
+	switch held := a.held(); {
+	case !a.shared || held.all()/heldPerFree <= free:
 		return 0, true
+	case g == ForHolds:
+		return OverShare, held.Timed/timedPerFree <= free && held.all()/soldPerFree <= free
+	default:
+		return OverShare, g == ForAPayment && held.all()/(2*soldPerFree) <= free
 	}
-	held := a.held()
-	if addsHolds {
-		return OverShare, held.Timed/heldPerFree <= free && held.all()/mostPerFree <= free
-	}
-	return OverShare, held.all()/heldPerFree <= free
 }
 
 // firstSumsWithin is how long a new account waits for a round. Without a root, there may be none.

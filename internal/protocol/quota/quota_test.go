@@ -101,7 +101,7 @@ func (f *fleet) write(node int) bool {
 		a.Refuse(OverWrites)
 		return false
 	}
-	if _, may := a.MayGrow(1<<60, false); !may {
+	if _, may := a.MayGrow(1<<60, ForAnything); !may {
 		return false
 	}
 	a.CountWrite()

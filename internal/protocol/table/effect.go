@@ -4,7 +4,8 @@ package table
 type Effect uint8
 
 const (
-	endsAHold Effect = 1 << iota
+	// EndsAHold is that of a confirm or a release.
+	EndsAHold Effect = 1 << iota
 	closesAKey
 	setsAKey
 )
@@ -13,7 +14,7 @@ const (
 func EffectOf(old, change *Entry) Effect {
 	switch {
 	case EndsHold(old, change):
-		return endsAHold
+		return EndsAHold
 	case Closes(old, change):
 		return closesAKey
 	case change.Deletes():
@@ -23,4 +24,4 @@ func EffectOf(old, change *Entry) Effect {
 }
 
 // WindsDown reports whether the request confirms or releases a hold, whatever else it does, or only deletes and gives back.
-func (e Effect) WindsDown() bool { return e&endsAHold != 0 || e == closesAKey }
+func (e Effect) WindsDown() bool { return e&EndsAHold != 0 || e == closesAKey }

@@ -42,7 +42,10 @@ func (b Basis) Resizes(change table.Entry) bool {
 		return true
 	}
 	var p pool
-	p.read(&Txn{basis: b}, old)
+	// The ledger seldom matters, and a Txn for each write would be two fifths of all that a busy pool's leader allocates.
+	if p.readSums(old); !p.lasting && p.sold == 0 {
+		p.read(&Txn{basis: b}, old)
+	}
 	was, is := old.Fields(), change.Fields()
 	return !p.lasting && p.firm() == 0 || !bytes.Equal(was.Bytes(), is.Bytes())
 }

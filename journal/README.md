@@ -117,7 +117,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [string-commands](string-commands.md), [best-available](best-available.md) | short requests that are much work, and locks beside Redis Cluster; why "sold out" must be cheap, and cannot be cached |
 | [one-budget](one-budget.md) | one rule for sharing memory and time among clients; one kind of script; a `WATCH` that failed |
 | [sharing-the-processors](sharing-the-processors.md) | ordinary requests count towards a share: rounds that end at the poller, and a window for a heavy writer |
-| [the-shared-morning](the-shared-morning.md) | why the morning failed; a brake on floods of writes, in place of the window; a repair that never ended; repairs by versions; larger pages for the collector |
+| [the-shared-morning](the-shared-morning.md) | why the morning failed, and what it does through a gateway; a brake on floods of writes, in place of the window; a repair that never ended; repairs by versions; larger pages for the collector |
 | [watches](watches.md) | a live seat map without a log; expiries that name no keys; reconnecting to another gateway |
 | [one-instant](one-instant.md) | a backup of one instant, without a pause that any node can prolong |
 | [following](following.md) | a backup every two seconds, of only what has changed |

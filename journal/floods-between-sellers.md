@@ -34,6 +34,9 @@ The figures here are single runs on four cores of a busy machine, with the data 
 | So it now leaves **half of the processors** free, in place of 40%, and **a wait for a core counts twice.** Nodes that share cores have fewer than they believe | 9 and 12 ms beside 1 kB values, and the rival of small writes gets 9,000. Leaving 60% free gave 14 ms, and counting waits three times gave 10 |
 | **A gateway counts a request across slots** as the writes that it takes. It had not counted them at all | Counted as one write each, 1,000 baskets under way were no flood on the quiet machine, as the table shows. Counted as seven, they are |
 
+With all of these, one more run on the quiet machine gave 1.1 to 1.9 times the calm p99 beside the six floods of writes, and 3.5 times beside reads. [The manual](../docs/performance.md#floods) has that table.
+By then a client that is found started from its own rate, and not from the least. Without that, a sale that is taken for a flood would stall for a second even on idle processors.
+
 **The cost** is to bulk loads. Beside a sale that leaves no processor idle, one used to keep up to half of its rate, and now gets twice its earlier pace or 256 writes a second for each processor. The same goes for a sale that is taken for a flood (L24).
 
 ## The guesses that stay
@@ -46,7 +49,7 @@ The frames' callers tell a node which address behind a gateway sent a request. B
 | A backlog just after an election is excused | A sale's backlog follows its leadership to a node that has never seen its pace |
 | An address gets as much as its user's others | Otherwise one of a sale's servers is starved. Judging a whole user instead would slow a seller's sale along with its own bulk load |
 
-Floods of reads are still left to the rota, and cost the others 1.3 to 2.4 times their p99 on the quiet machine, and 3 to 5 times on four cores. S4, S9 and S8 are untouched: the first two are about programs that share a user.
+Floods of reads are still left to the rota, and cost the others 1.3 to 3.5 times their p99 on the quiet machine, and 3 to 5 times on four cores. S4, S9 and S8 are untouched: the first two are about programs that share a user.
 
 ## A flood that is slowed below its deadlines
 

@@ -5,9 +5,37 @@
 Unless it says otherwise, a figure is one run on a 32-core virtual machine that ran nothing else, with five nodes on 16 cores, four processors each, and TLS.
 A range is that of the p99s of single seconds, without the first. Runs before the section on the brake had no pool.
 
-## Where it stands
+## With the bots behind a gateway
 
-**It is still missed,** by 23 seconds of 600 and by the outage. This is one run of ten minutes at 61e2c00, with three processors for each node. No answer was wrong.
+**It is still missed.** These are all five runs of 30 s that we made, on a quiet machine. Each node wrote down its CPU, collections, syncs and leaderships every second, and a bare probe of the disk ran alongside. No answer was wrong.
+
+| Run | The bots were found | Hold p99 in the median second, ms | In the worst | Seconds over 10 ms | Outage, ms | Answered |
+|---|---|--:|--:|--:|--:|--:|
+| 1, with refunds by script | after 7 s | 4,522 | 4,915 | 29 | 5,048 | 99.5% |
+| 2, the same | at once | 47 | 174 | 29 | 317 | 99.996% |
+| 3 | at once | 15 | 81 | 25 | 287 | 100% |
+| 4, without huge pages | never | 401 | 4,981 | 30 | 7,139 | 98.9% |
+| 5 | at once | 11 | 33 | 18 | 310 | 99.999% |
+
+The disk explains none of it. The slowest bare sync of a second took 3 to 10 ms nearly always, in quick seconds as in slow ones. It took 9 to 18 ms in the first second, and 26 once in run 4.
+
+| Slow seconds | Cause | What was done |
+|---|---|---|
+| Before any run | **The pool's half of the load was not being sent.** Since claims have been guarded, the generator's releases got `GUARDED`, and it sent little else | It releases by version |
+| All of runs 1 and 2 | Our first cure made each refund a script. Those took 13% of the pool's leader, and turns at its ensemble | It confirms with `CAS.SET`, which returns the version |
+| All of run 4, and the start of run 1 | **No node took the bots for a flood.** They made 100,000 writes a second, and the pool's leader fell behind. We infer that a gateway's window keeps their backlog near what passes for usual, and that a few quiet periods then give them a pace of their own | The usual backlog now rises eight times as slowly. Run 4 came after that, so it is no cure (L26). The gateway sees the true backlog, and could say so in its frames |
+| About half of those in runs 3 and 5, at 11 to 32 ms | The pool's leader collects for 30 to 50 ms, every 2 s where it used to be every 9 | Each write of a pool allocated a whole transaction. Without that, 120,000 of them allocate 140 MB in place of 235. The morning was not run again. Pages are three quarters of the rest |
+| The first, at 33 and 62 ms | The bots make 50,000 to 60,000 writes before they are found | Nothing |
+| From the node's waking on, at 10 to 32 ms | The pool's leader is at 2.7 to 2.8 of its three processors, and makes a third fewer syncs while it repairs that node | Nothing. In runs 1 and 2 the woken node was also set aside for its repairs, which has been mended since |
+| One of 81 ms, in run 3 | The bots made 30,000 writes in it, as leaderships returned. We guess that their requests went to the woken node, which did not know them | Nothing |
+
+Moving the heap to huge pages goes on all through so short a run, with copies of 5 to 20 ms on every node. Run 4 was meant to show what that costs, and shows nothing.
+
+## Where it stood
+
+The rest of this page is from before stock clients had to use gateways, and before [the brake lost its floor](floods-between-sellers.md).
+
+**It was missed** by 23 seconds of 600 and by the outage. This is one run of ten minutes at 61e2c00, with three processors for each node. No answer was wrong.
 
 | | Aim | Now | Before [the traces](#what-the-traces-showed), in 30 s |
 |---|--:|--:|--:|

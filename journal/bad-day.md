@@ -70,7 +70,7 @@ An order is about 16 writes on five peers each. Five nodes share each sync and e
 
 [The results](../docs/performance.md#the-bad-day) are from 16 quiet cores. The peak when near rose from 1,428 to 5,376 orders won a second, mostly by changes to the gateway and to overload that other entries describe.
 
-At 1,500 orders a second those cores were three quarters busy, for the reason above, although they carry five times as many. So a near order's median is 24 to 37 ms, of which distance explains 4, and the rest is mostly waiting for a processor. On a pipelined connection each reply also waits for those before it, which doubles the p99. When far, two commits take 40 of the 75 ms, and an order that meets another's marks needs two more. One in four wants a contested seat, and the few of those that win are enough to fill the last percent.
+At 1,500 orders a second those cores were three quarters busy, for the reason above, although they carry five times as many. A near order's median is then 24 to 37 ms, of which distance explains 4. We take the rest to be waits for a processor and for the one disk that all 15 share, but did not separate those. On a pipelined connection each reply also waits for those before it, which about doubles the p99. When far, two commits take 40 of the 75 ms. At 400 to 600 orders a second, the Go client's p99 before the sell-out was 63 to 78 ms, and that of pipelined rueidis 75 to 127. After the sell-out a round of the pool takes six commits, so no client meets the aim.
 
 ## A failover's milliseconds
 
@@ -83,6 +83,8 @@ We counted each kind of message in every millisecond, on five nodes with 4,096 e
 | And the poll and the prepares go early | 46 | 20 | 66 | 242 to 343 |
 
 The worst of each of the last three runs came 160 ms after the previous victim had woken. That node still gave the longest term, and was behind.
+
+At the full load on 16 cores we have one usable pair of runs, since the host was overloaded during the other two. It is from before a node's repairs were excused. A first freeze cost 277 ms before and 253 after. Two later ones, in runs in which a woken node had been set aside, cost 902 and 692 ms before, and 364 and 409 after. So the aim of 300 ms is met for one fault on a sound cluster, and is not shown for one that follows another. On the overloaded host, two runs of three before the change and one after it collapsed at a freeze, and did not recover.
 
 **The client** had 30,000 to 40,000 calls waiting for the frozen node. Each took a lock and a map twice, to note an outage and to end it, and none left until all had been looked at. Its share of the processors now goes to the backlog earlier, which is why the elections got longer. Sending the backlog past the connections' windows gained nothing.
 

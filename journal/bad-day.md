@@ -28,7 +28,7 @@ Without the sell-out an order's median is 48 ms, which is two commits of 20 ms a
 
 An independent test then found that a request which exchanges a claim waited in the line as a taker, and was put off as a release at its turn. Everybody's p90 went from 4 ms to 117 or more. A taker is no longer put off.
 
-**At a gateway, a pipelined connection is still slow** once commits take 60 ms: the longest wait was 4.9 to 7.6 s at 600 orders a second. Its orders must get the results of the order sent, so a wave's winners commit one after another, its losers wait for them, and all later replies wait for those. Letting every release go in a burst changed nothing (6.4 s).
+**At a gateway, a pipelined connection is still slow** once commits take 60 ms: the longest wait was 4.9 to 7.6 s at 600 orders a second. Its orders must get the results of the order sent, so a wave's winners commit one after another, its losers wait for them, and all later replies wait for those. Letting every release go in a burst changed nothing (6.4 s). In the simulator the p99 is 1.8 s on one connection, and 2.7 s on three or twelve, which a known issue's test shows.
 
 ## Hot rows in the leaders' zone
 

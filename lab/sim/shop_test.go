@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 var shopRate = flag.Int("shop-rate", 4000, "orders a second in TestAShopOnOneConnection, whose bounds are for the default")
@@ -28,8 +31,28 @@ func TestAShopOnOneConnection(t *testing.T) {
 	})
 }
 
+// Three connections share the sale, as after the loss of the nearest zone on the bad day.
+func TestKnownS65PipelinedOrdersFallBehindAtADistantSoldOutPool(t *testing.T) {
+	t.Parallel()
+	var failure error
+	p := calm(3, 3)
+	p.ensembles, p.syncTime, p.latency, p.lease = 64, 60*ms, ms/4, admin.DefaultLease
+	tell(t, p, func(s *story) {
+		s.settle()
+		gateway := &caller{w: s.world, pass: replaying, findsRoom: true, patience: 200 * ms}
+		connect := func() *pipeline { return &pipeline{story: s, prompt: true, faults: true, caller: gateway} }
+		shop := &shop{pipeline: connect(), others: []*pipeline{connect(), connect()}}
+		if _, after := shop.sell(4800, 600); after > 2*time.Second {
+			failure = fmt.Errorf("the p99 is %v after the hottest show sells out", after)
+		}
+	})
+	knownbug.Expect(t, "S65", failure)
+}
+
 type shop struct {
 	*pipeline
+	// others has any further connections, which take turns with that.
+	others []*pipeline
 	// length is for how long orders arrive, and soldOutAt when the first was sent that found too few.
 	length, soldOutAt time.Duration
 	seats             [shows][][3]string
@@ -101,6 +124,9 @@ func (s *shop) order(n, show int) {
 
 func (s *shop) send(line string, then func(*pipedOrder)) {
 	o := &pipedOrder{pipeline: s.pipeline, words: strings.Fields(line), then: then}
+	if turn := len(s.orders) % (1 + len(s.others)); turn > 0 {
+		o.pipeline = s.others[turn-1]
+	}
 	s.orders = append(s.orders, o)
 	o.join()
 }

@@ -75,6 +75,8 @@ var progressBugs = []mutant{
 		[]edit{{"protocol/ensemble", " && (m.Seq == 0 || p.Mark.Seq < m.Seq)", ""}}},
 	{"stranded-by-own-fault", "a leader hands over although no other could reach the peer either",
 		[]edit{{"protocol/ensemble", "p.send(m.Member, newProbe(reachRound, MinProbeBytes))", "p.send(m.Member, newProbe(reachRound, 1))"}}},
+	{"waking-pauses-probes", "a node that wakes takes its own pause for congestion, and challenges no stuck leader",
+		[]edit{{"protocol/ensemble", "e.probedAt > e.WokeUntil &&", "e.probedAt != 0 &&"}}},
 	{"probes-choke-links", "nodes whose links are congested go on probing",
 		[]edit{{"protocol/ensemble", "|| env.Now < env.probesPausedUntil", ""}}},
 	{"unfed-repair-passes-for-progress", "a leader stays although the member that it repairs gets none of its writes",

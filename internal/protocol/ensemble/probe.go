@@ -63,8 +63,9 @@ func (w *Watchdog) sendProbe(pr *probe, bytes int) {
 
 // NoteCongestion pauses the node's probes if they may be the cause. On thin links they would otherwise hold up
 // the very answers that a leader is waiting for, and so keep it stuck, and themselves going, for ever.
+// Every round trip seems slow to a node that wakes, and probes from before its pause are not why.
 func (e *Env) NoteCongestion() {
-	if pause := 8 * e.Leases.Period(); e.probedAt != 0 && e.Now < e.probedAt.Add(pause) {
+	if pause := 8 * e.Leases.Period(); e.probedAt > e.WokeUntil && e.Now < e.probedAt.Add(pause) {
 		e.probesPausedUntil = e.Now.Add(pause)
 	}
 }

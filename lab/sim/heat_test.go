@@ -156,3 +156,31 @@ func TestHotEnsemblesSpreadOverTheLeadersZone(t *testing.T) {
 		})
 	}
 }
+
+func TestAHotEnsembleServesOnIfEitherNodeDiesDuringItsCopy(t *testing.T) {
+	t.Parallel()
+	for _, dies := range []string{"giver", "taker"} {
+		p := fleetOf(15, 5, 48)
+		p.zones = 3
+		tell(t, p, func(s *story) {
+			s.settle()
+			s.order(root.SetZoning(nil, new("a")))
+			s.settle()
+			s.onView = s.checkZonesOf
+			victim := s.zoneNodes("a")[0]
+			hot := s.ledBy(victim)[:8]
+			s.heatUp(7000, hot...)
+			moving := func(id quorum.EnsembleID) bool { return s.latest.Ensemble(id).View.Changing() }
+			s.await("a copy begins", func() bool { return slices.ContainsFunc(hot, moving) })
+			if view := s.latest.Ensemble(hot[slices.IndexFunc(hot, moving)]).View; dies == "taker" {
+				victim = s.node(view.New.Without(view.Old...)[0])
+			}
+			victim.crash()
+			s.pass(s.leases(2))
+			s.require(s.within(s.lease, s.ledByNoneOf(victim)), "an ensemble has no leader after the %s has died", dies)
+			s.pass(10 * time.Second)
+			victim.boot()
+			s.recoverAndAudit()
+		})
+	}
+}

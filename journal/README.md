@@ -41,6 +41,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [room-for-plans](room-for-plans.md) | why no plan overfills a node; a replacement that must stay |
 | [planned-stop](planned-stop.md) | speaking to no older process; why a forgotten node is harmless; samples with baskets at every step |
 | [where-the-time-goes](where-the-time-goes.md) | whole orders on 200 machines: each stage beside its limit, what the machines do, and what breaks first |
+| [where-the-time-goes-now](where-the-time-goes-now.md) | the same after the remedies; shows that shared five nodes; what stands in the way |
 
 | The protocol | |
 |---|---|

@@ -110,7 +110,8 @@ At a third of the full load, 40 nodes on 16 cores spend their time as follows: 1
 | `GODEBUG=schedtrace=2000000000`, which happens to keep that thread from being woken | 14% of the CPU of five lightly loaded nodes, and 2 to 7% of forty. **Their hold p99 was 14.2 and 11.9 ms, against 19 to 22,** and their read p99 4.1 and 3.6, against 7 to 9 | It rests on an accident of the runtime, and a call that does block then holds a processor for up to 20 ms |
 | One of Go's processors for each node | 181,000 writes against 195,000 | Before the commits were asynchronous it gained much. Now it does not |
 
-The first is the best lead that is left. A sound way to that gain would take each sync's blocking calls off Go's processors, to a thread like the beacon's.
+We then tried a sound way to the first gain, in `a98e6f09`. It takes each sync's blocking calls off Go's processors, to a thread like the beacon's. Fifteen lightly loaded nodes used 6 to 7% less CPU, and five used 4 to 11% less, in runs on a noisy machine.
+That did not pay for a second piece of code that the runtime cannot see, so we took it out. We did not measure the p99 of forty nodes with it.
 
 ## The distance to the roofline
 

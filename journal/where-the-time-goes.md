@@ -168,8 +168,4 @@ The sites were 20, 40 and 60 ms apart, and the leaders and three gateways were i
 | That site is still dark, and nothing sells out | 1,000 | The p50 was 256 ms, and the p99 485. Two commits account for 120 ms. |
 | Then the other ten lose power for 4 s | 300 | Every ensemble served 7.4 s after the last start, against an aim of 30. The longest wait was 14 s, and every request was answered. |
 
-## The questions after the remedies
-
-1. Are the collapse and the hot leader mended on separate machines, with both versions on the same VMs?
-2. Does the pause between syncs cost or gain where each node has a machine of its own?
-3. What is the table at full size now?
+[The same runs after the remedies](where-the-time-goes-now.md) follow these.

@@ -54,6 +54,7 @@ const (
 // gateway runs it as a whole.
 var tips = map[string][]string{
 	"ttl": {varies}, "pttl": {varies}, "time": {varies}, "command": {varies + "_order"},
+	"xpending": {varies}, "xclaim": {varies}, "xautoclaim": {varies},
 	"scan":     {varies, "request_policy:special"},
 	"info":     {varies, everywhere, "response_policy:special"},
 	"dbsize":   {everywhere, "response_policy:agg_sum"},
@@ -64,8 +65,11 @@ var tips = map[string][]string{
 
 // describe writes the ten elements that Redis 7 has for a command. There are no categories, since there is no ACL SETUSER.
 func (h *handler) describe(out *wire.Output) {
+	if h.flags&onFeed != 0 {
+		h = h.asOnStream()
+	}
 	fixed := h.Keys
-	if fixed.Counted {
+	if h.hasMovableKeys() {
 		fixed = command.Keys{} // Fixed positions cannot describe them.
 	}
 	out.Array(10)
@@ -80,8 +84,30 @@ func (h *handler) describe(out *wire.Output) {
 		out.Set(1)
 		h.specifyKeys(out)
 	}
-	out.Set(0)
+	if h.Name != "xgroup" {
+		out.Set(0)
+		return
+	}
+	out.Array(len(groupSubcommands))
+	for _, sub := range groupSubcommands {
+		sub.Writes, sub.Keys = true, command.Keys{First: 2, Last: 2, Step: 1}
+		(&handler{Spec: &sub}).describe(out)
+	}
 }
+
+var groupSubcommands = []command.Spec{{Name: "xgroup|create", Arity: -5}, {Name: "xgroup|setid", Arity: -5}, {Name: "xgroup|destroy", Arity: 4},
+	{Name: "xgroup|createconsumer", Arity: 5}, {Name: "xgroup|delconsumer", Arity: 5}}
+
+// asOnStream returns a command on a feed as Redis describes it, to which the stream is a key. XGROUP leaves that to its subcommands.
+func (h *handler) asOnStream() *handler {
+	spec := command.Spec{Name: h.Name, Arity: h.Arity}
+	if h.Name != "xgroup" {
+		spec.Writes, spec.Keys = h.Name != "xpending", command.Keys{First: 1, Last: 1, Step: 1}
+	}
+	return &handler{Spec: &spec}
+}
+
+func (h *handler) hasMovableKeys() bool { return h.Keys.Counted || h.Name == "xreadgroup" }
 
 func (h *handler) describedFlags() (flags []string) {
 	switch {
@@ -96,7 +122,7 @@ func (h *handler) describedFlags() (flags []string) {
 	if h.flags&lua == 0 && h.Name != "scan" {
 		flags = append(flags, "fast")
 	}
-	if h.Keys.Counted || h.flags&onFeed != 0 {
+	if h.hasMovableKeys() {
 		flags = append(flags, "movablekeys")
 	}
 	return flags
@@ -118,6 +144,9 @@ func (h *handler) specifyKeys(out *wire.Output) {
 	begin, find := search("index", "index", k.First), search("range", "lastkey", last, "keystep", k.Step, "limit", 0)
 	if k.Counted {
 		begin, find = search("index", "index", k.First-1), search("keynum", "keynumidx", 0, "firstkey", 1, "keystep", k.Step)
+	}
+	if h.Name == "xreadgroup" {
+		begin, find = search("keyword", "keyword", "STREAMS", "startfrom", 4), search("range", "lastkey", -1, "keystep", 1, "limit", 2)
 	}
 	writeMap(out, "flags", use, "begin_search", begin, "find_keys", find)
 }

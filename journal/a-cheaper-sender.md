@@ -5,7 +5,7 @@
 In [the shop's sale](whole-orders.md) a gateway took about 700 µs for each request (an earlier measurement). The aim of 10,000 wins a second means 24,500 holds, payments and releases.
 On 16 cores that leaves 650 µs for each, for the gateway and five nodes together.
 
-Real nodes fill the processors long before a gateway does. So we measured it against stand-ins: five listeners that vote yes at once, answer writes after 1.2 to 2.4 ms, and refuse a third of the holds.
+Real nodes fill the processors long before a gateway does. So we measured it against stand-ins: five listeners that vote yes at once, answer writes after 1.2 to 2.4 ms, and refuse a third of the holds. That program was not kept.
 One connection sent the sale's mix of requests. With nodes that cost nothing, it still carried only 7,400 a second, at 395 µs each. The first profile had no peak:
 
 | | Share |

@@ -124,7 +124,6 @@ type neighbours struct {
 }
 
 func (n neighbours) earlier() []stake { return n.lane.stakes[:n.from] }
-func (n neighbours) own() []stake     { return n.lane.stakes[n.from:n.to] }
 func (n neighbours) later() []stake   { return n.lane.stakes[n.to:] }
 
 // nearest returns the place of the last earlier stake that matches, or nil. Waiting for that one wakes few commands at a time.

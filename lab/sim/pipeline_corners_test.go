@@ -217,3 +217,11 @@ func TestARefusalThatMustBeCheckedAgainDoesNotWaitForItsTurn(t *testing.T) {
 	}
 	p[2].expect(t, admission.Restart, basket.Refusing, basket.TooFew)
 }
+
+func TestABasketThatIsAloneMayFareOtherwiseWhenItsRefusalIsTurnedDown(t *testing.T) {
+	for takers, want := range map[int]admission.Verdict{1: admission.Send, 2: admission.GiveUp} {
+		first := new(scriptedSequence).takers(t, takers)[0]
+		first.expect(t, admission.Send, basket.Refusing, basket.TooFew)
+		first.expect(t, want, basket.Marking, 0)
+	}
+}

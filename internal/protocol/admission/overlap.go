@@ -80,11 +80,11 @@ func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
 	switch {
 	case p.phase == refusing && o.Intent == basket.Refusing && o.Failed == p.refusedBy:
 		return Send, nil
-	case p.relied:
+	case p.relied && p.isFollowed:
 		return GiveUp, nil
 	}
 	wasMarking := p.phase == marking
-	p.phase = running
+	p.phase, p.refusedBy, p.relied = running, 0, false
 	for st, others := range p.stakes {
 		if left, tried := st.leftAfter(o); tried && !isRepeat && !st.isOutdated(o) {
 			st.noteLeft(left, o.Intent, others)

@@ -40,8 +40,9 @@ type Place struct {
 	phase           phase
 	// yields is set once later baskets need not let it mark first.
 	yields bool
-	// relied is set if later baskets rely on how it has been settled, so that it must not end otherwise.
-	relied bool
+	// relied is set if later baskets may rely on how it has been settled, so that it must not end otherwise. There are none unless isFollowed
+	// is set, by a later command of one of its slots.
+	relied, isFollowed bool
 	// awaitsRefusal is set while it waits to save one.
 	awaitsRefusal bool
 	// refusedBy is the clause of the refusal that it has been let save, or zero.
@@ -111,6 +112,9 @@ func (s *Sequence) add(p *Place, slot uint16, st stake) {
 		if l == nil {
 			l = newLane(slot)
 			s.lanes[slot], s.grown = l, s.grown || len(s.lanes) > fewLanes
+		}
+		if len(l.stakes) > 0 {
+			l.stakes[len(l.stakes)-1].place.isFollowed = true
 		}
 		at, p.stretches = len(p.stretches), append(p.stretches, stretch{lane: l, from: len(l.stakes)})
 	}

@@ -75,6 +75,30 @@ They now count with the rest of its coordination, which has room for some 1,300.
 A pipelined write takes the gateway 14.6 µs, as before, and the nodes 37. The fence has a quarter of the gateway's part, nearly all in waits for memory. So even a free fence would gain 7%, and a free gateway 39%, where the aim needs 80%.
 Reads of one row still share no answer, for [the reason given earlier](a-cheaper-fence.md#what-was-not-done).
 
+## Results
+
+Five nodes and the gateway had 16 cores, and rueidis one connection. These are three runs of 3 s in turn, before all the changes above and after them with the first five of [the waves](waves.md).
+
+| Won a second, and a hold's p99 in ms | Before | After |
+|---|---|---|
+| 2,400 offered | 1,460 and 51; 1,492 and 63; 1,507 and 68 | 1,478 and 45; 1,513 and 43; 1,525 and 46 |
+| 6,000 | 2,706 and 1,290; 2,623 and 1,322; 2,603 and 1,290 | 3,296 and 478; 3,556 and 269; 3,381 and 350 |
+| 6,000, with no sell-out | 3,692 and 733; 3,948 and 507; 3,725 and 723 | 4,537 and 60; 4,620 and 52; 4,571 and 48 |
+| 10,000, with no sell-out | not tried | 5,681 and 1,141; 5,729 and 1,005; 5,746 and 1,015 |
+
+The next are sales of 6 s at cc1c24dc, so holds end in their last second. The processors waited for their host for 73, 17 and 1.5 s in the three runs, and for about a second or less in those of 0.4.0 between them.
+
+| Won a second, p50 and p99 in ms | First run | Second | Third |
+|---|---|---|---|
+| rueidis, 2,400 offered | 1,506, 11.5, 80 | 1,536, 9.8, 41 | 1,537, 10.5, 42 |
+| The same with 0.4.0 | 296, 7,097, 14,261 | 269, 7,376, 14,464 | 291, 7,045, 14,402 |
+| rueidis, 4,800 | 2,782, 64, 1,512 | 2,775, 27, 1,193 | 2,927, 17, 398 |
+| ioredis, 2,400 | 1,551, 13.3, 54 | 1,554, 9.6, 37 | 1,520, 8.6, 32 |
+| 512 connections, 4,800 | 3,041, 49, 169 | 2,998, 25, 91 | 3,046, 13, 58 |
+| 512 connections, 7,200 | 3,747, 491, 2,704 | 3,937, 426, 1,848 | 4,206, 302, 1,265 |
+
+**The aim of 10,000 with a p99 of 25 ms is missed.**
+
 ## What limits it
 
 At saturation a request costs about 1,100 µs, of which the gateway has a fifth. In a profile of all six processes, parsing steps and answering the reads among them took under 7%.

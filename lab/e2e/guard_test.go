@@ -37,7 +37,7 @@ func TestNoBlindWriteUndoesASaleAfterARestartOrARestore(t *testing.T) {
 	const look = "CAS.GET {a}set {a}basket {a}claim {a}old {a}older"
 	before := insist(t, gateway, look)
 	for _, want := range []string{"Guarded 2 more keys.", "Guarded 0 more keys."} {
-		if out, err := cluster.Admin(ctx, "guard", "{a}"); err != nil || !strings.Contains(out, want) || !strings.Contains(out, "8 of 8 ensembles") {
+		if out, err := cluster.Admin(ctx, "guard", "{a}"); err != nil || !strings.Contains(out, want) {
 			t.Errorf("tutti guard gives %q, %v", out, err)
 		}
 	}

@@ -92,7 +92,7 @@ For the limit of writes, a basket should count once, and only its decision knows
 |---|---|
 | At each part, which each count | With *k* parts on busy nodes, few baskets pass them all, and those that fail have used the tokens. A payment's outbox would be refused |
 | At the open | It cannot tell a payment from a hold |
-| At the decision, and also at the marks of a basket that is not conditional | We built this, to spare a doomed hold its marks. But a claim's `PERSIST` needs no condition, so its receipt in another slot was refused |
+| At the decision, and also at the marks of a basket that is not conditional | We built this (in "quota: bound each user's memory and writes, and keep room for the others"), to spare a doomed hold its marks. But a claim's `PERSIST` needs no condition, so its receipt in another slot was refused |
 | **At the decision alone** | Kept. A refused basket still costs its marks, and the brake bounds that |
 
 Our first rule for what passes was wrong both ways, as an independent test showed. In one slot, a payment was refused if its receipt had a timer, since that looked like a new hold. Across slots, a delete of any key let all else through.

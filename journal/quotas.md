@@ -76,7 +76,8 @@ In the simulator, the large seller then made no hold at all.
 A flood that holds and confirms has few holds at any time, so holds also stop when all the user's keys are some multiple of what is free.
 
 We first let the holds be eight times what is free, and all keys 64 times. An independent test broke that: a flood stored lasting keys, then went on with timed ones, and so pushed the seller with 60% past its 64. It also found that seller's holds taken, and their payments refused for want of a reserve.
-The multiples are now 2 and 256, by which a flood's timed keys leave a third of the room, and a seller with eight ninths still gets in. Payments have a tier of their own.
+With 2 and 256, a flood's timed keys leave a third of the room, and a seller with eight ninths still gets in. But a large seller's own sales then left a new one only 300 holds on nodes of 64 MiB.
+With 2 and 64, the seller with 60% made only 6 holds in the simulator. So they are 1 and 64, which by arithmetic protects one with up to 78% of a node from that flood. Payments have a tier of their own, at 128.
 
 **No rule that goes by the entries alone can be whole.** A user grows until it is refused, and then anybody who has more of both kinds is refused too. So a flood of real sales still stops a larger seller first.
 The first option in the table has no such flaw, and would be the next thing to build, with the starting points kept in the poll so that a restart loses none.

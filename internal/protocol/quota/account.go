@@ -92,7 +92,7 @@ const (
 // A user may have heldPerFree times what a node has free. So alone it can have eight ninths, and yet there is always room for one
 // that has less. But the largest would then be the first to lose by another's growth. So it may go on selling while its holds
 // are within timedPerFree. Sales last, so they stop at soldPerFree, and the payments of the holds that it has by then at twice that.
-const heldPerFree, timedPerFree, soldPerFree = 8, 2, 256
+const heldPerFree, timedPerFree, soldPerFree = 8, 1, 64
 
 // MayGrow reports whether the user may add to its keys on nodes that have so many bytes free, and if not, why.
 func (a *Account) MayGrow(free int64, g Growth) (Reason, bool) {

@@ -47,15 +47,19 @@ func (s *story) storeUntilRefused(format string) (stored int) {
 	}
 }
 
-// recount returns each user's memory, from a fresh count of the leaders' keys.
-func (w *world) recount() []quota.Statement {
+// recount returns each user's memory, from a fresh count of the keys that some node has of each ensemble.
+func (w *world) recount(holder func(quorum.EnsembleID) *node) []quota.Statement {
 	var users []quota.User
 	for _, u := range w.latest.Users.All {
 		users = append(users, quota.User{Name: u.Name, Prefixes: u.Prefixes})
 	}
 	book := quota.NewBook(0, users, nil, 0)
 	for id := range quorum.EnsembleID(w.ensembles) {
-		keys := w.leader(id).peer(id).Keys.Frozen()
+		p := holder(id).peer(id)
+		if p == nil || !p.Mark.NamesState() {
+			continue
+		}
+		keys := p.Keys.Frozen()
 		keys.SetTally(book.NewTally())
 		keys.Recount(keys.Len())
 		keys.Tally().Assume(quota.Leading)
@@ -85,8 +89,10 @@ func TestEveryNodeKnowsWhatEachUserHasAfterAnyFaults(t *testing.T) {
 				var believed []quota.Statement
 				w.require(w.within(w.patience(), func() bool {
 					believed = core.Statements(n.core)
-					return slices.EqualFunc(believed, w.recount(), func(a, b quota.Statement) bool { return a.Memory == b.Memory })
-				}), "%v believes %+v, and not %+v", n, believed, w.recount())
+					return slices.EqualFunc(believed, w.recount(w.leader), func(a, b quota.Statement) bool { return a.Memory == b.Memory })
+				}), "%v believes %+v, and not %+v", n, believed, w.recount(w.leader))
+				own := w.recount(func(quorum.EnsembleID) *node { return n })
+				w.require(slices.EqualFunc(believed, own, func(a, b quota.Statement) bool { return a.Held == b.Held }), "%v believes that it holds %+v, and not %+v", n, believed, own)
 			}
 		}).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)

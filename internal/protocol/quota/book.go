@@ -93,6 +93,8 @@ type Statement struct {
 	// Memory and Rate, which is in writes a second, are the whole cluster's.
 	Memory int64
 	Rate   float64
+	// Held is the memory of its keys on this node, by which its share is judged.
+	Held int64
 	// Written and Refused count the writes that this node's leaders have taken and turned down.
 	Written uint64
 	Refused [Reasons]uint64
@@ -104,7 +106,7 @@ func (b *Book) Statements() (all []Statement) {
 		return nil
 	}
 	for _, a := range b.accounts {
-		s := Statement{User: a.user, Memory: a.memory(), Rate: a.rate.inAll, Written: a.rate.written.Load()}
+		s := Statement{User: a.user, Memory: a.memory(), Held: a.held().all(), Rate: a.rate.inAll, Written: a.rate.written.Load()}
 		for r := range s.Refused {
 			s.Refused[r] = a.refused[r].Load()
 		}

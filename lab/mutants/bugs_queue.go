@@ -62,7 +62,7 @@ var queueBugs = []mutant{
 	{"queue-lets-releases-trickle", "releases keep a pool from being surely empty",
 		[]edit{{"protocol/kv", "tx.refills = true", ""}}},
 	{"take-overstates-its-age", "a take across slots is refused because of claims that were due just before it began",
-		[]edit{{"protocol/kv", "(ago - ago/100)", "(ago + 20*time.Millisecond)"}}},
+		[]edit{{"protocol/kv", "(ago - ago/10)", "(ago + 20*time.Millisecond)"}}},
 	{"queue-refuses-by-an-old-clock", "a take is refused because of claims that were due before it began",
 		[]edit{{"protocol/kv", "poolKey, ps.waitingSince())", "poolKey, lastAdvance)"}}},
 	{"command-takes-pass-one-by-one", "a take waits for those ahead of it, although there is enough for all",

@@ -32,7 +32,7 @@ func TestAShopOnOneConnection(t *testing.T) {
 }
 
 // Three connections share the sale, as after the loss of the nearest zone on the bad day.
-func TestKnownS65PipelinedOrdersFallBehindAtADistantSoldOutPool(t *testing.T) {
+func TestKnownL90PipelinedOrdersFallBehindAtADistantSoldOutPool(t *testing.T) {
 	t.Parallel()
 	var failure error
 	p := calm(3, 3)
@@ -46,7 +46,7 @@ func TestKnownS65PipelinedOrdersFallBehindAtADistantSoldOutPool(t *testing.T) {
 			failure = fmt.Errorf("the p99 is %v after the hottest show sells out", after)
 		}
 	})
-	knownbug.Expect(t, "S65", failure)
+	knownbug.Expect(t, "L90", failure)
 }
 
 type shop struct {

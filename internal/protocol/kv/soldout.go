@@ -31,11 +31,11 @@ func (tx *Txn) waitingSince() elapsed.Time {
 	return began
 }
 
-// Began is told how long ago the step's request did, by its sender's clock. The margin is for that clock's rate.
+// Began is told how long ago the step's request did, by its sender's clock. That may be fast by a tenth.
 func (t Turn) Began(ago time.Duration) {
 	const longest = time.Second
 	ago = min(max(ago, 0), longest)
-	t.age = elapsed.Time((ago - ago/100).Microseconds())
+	t.age = elapsed.Time((ago - ago/10).Microseconds())
 }
 
 // noteFree is told of each claim that a run deletes. A request that also takes may be in the line itself, and must not wait for that to end.

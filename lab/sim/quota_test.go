@@ -69,7 +69,7 @@ func (w *world) recount(holder func(quorum.EnsembleID) *node) []quota.Statement 
 
 func TestEveryNodeKnowsWhatEachUserHasAfterAnyFaults(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range uint64(80) {
 		w := newSeededWorld(seed, nil)
 		if err := w.try(func() {
 			w.found()

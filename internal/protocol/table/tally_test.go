@@ -49,6 +49,21 @@ func TestACountThatGoesOnAmongWritesEndsExact(t *testing.T) {
 	}
 }
 
+func TestAForksChangesCountOnlyOnceItTakesItsTablesPlace(t *testing.T) {
+	book, keys := bookOf("a", "b"), new(Table)
+	keys.SetTally(book.NewTally())
+	keys.Tally().Assume(quota.Following)
+	keys.Apply(Entry{Key: []byte("a1"), Version: 1})
+	one, fork := book.Statements()[1].Held, keys.Fork()
+	fork.Apply(Entry{Key: []byte("a2"), Version: 2})
+	before := book.Statements()[1].Held
+	keys.Tally().Assume(quota.Apart)
+	fork.Tally().Assume(quota.Following)
+	if after := book.Statements()[1].Held; one == 0 || before != one || after != 2*one {
+		t.Errorf("one key takes %d bytes; with another in a fork the node has %d, and then %d", one, before, after)
+	}
+}
+
 // BenchmarkTally overwrites keys at random in a node's 4,096 tables, among so many users.
 func BenchmarkTally(b *testing.B) {
 	const keys = 1 << 20

@@ -45,11 +45,11 @@ for ((took = 0; took == 0 || SECONDS + took < end; took = SECONDS - began + 1));
 	timed export "$tutti" export backup --prefix old:
 	[ "$(wc -l <out)" = $((seats + 2)) ] || { echo "the export lacks keys" >&2; exit 1; }
 	timed delete "$tutti" delete --prefix old: --yes
-	timed calm sleep 2
+	timed after sleep 2
 done
 wait $sale
 
-for what in calm import backup export delete; do
+for what in calm import backup export delete after; do
 	awk -v what=$what 'NR == FNR { if ($1 == what) { from[++n] = $2; to[n] = $3 }; next }
 		{ for (i = 1; i <= n; i++) if ($3 >= from[i] && $3 < to[i]) print ($5 - $3) / 1000 }' spans trace | sort -n >waits
 	awk -v what=$what 'NR == FNR { if ($1 == what) { n++; took += $3 - $2; if ($4 > most) most = $4 }; next } { wait[FNR] = $1; holds = FNR }

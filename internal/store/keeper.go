@@ -15,9 +15,6 @@ const (
 	ballastSegments = 20
 	// readySegments is how many of them a busy store keeps written all through.
 	readySegments = 2
-	// givenBackPerLook is about the most that a store removes at a time while its disk has room. A filesystem that tells its disk
-	// of freed blocks holds syncs up meanwhile, and a large delete frees gigabytes.
-	givenBackPerLook = 16 << 20
 )
 
 // keeper is the store's one goroutine, which does what no commit should wait for.
@@ -99,9 +96,8 @@ func (b *ballast) resize(leave int64) error {
 		return err
 	}
 	_ = b.measure(true)
-	wanted, kept := b.wanted(), int64(0)
+	wanted := b.wanted()
 	if space.unclaimed.Load() > wanted+space.reserve() {
-		kept = b.size() - givenBackPerLook
 		// Those that were made for a much smaller store would split its commits.
 		least := space.segmentBytes(0) / 2
 		b.removeEach(func(spare []*segment) int {
@@ -109,10 +105,10 @@ func (b *ballast) resize(leave int64) error {
 		})
 	}
 	if b.size() > wanted+wanted/4 {
-		b.shrink(max(wanted+space.unit, kept))
+		b.shrink(wanted + space.unit)
 	}
 	// A surplus saves making segments again, so it is of use only as far as the log can grow into it.
-	useful := max(wanted+space.leeway(), kept)
+	useful := wanted + space.leeway()
 	b.removeEach(func(spare []*segment) int {
 		if b.bytes <= useful {
 			return -1

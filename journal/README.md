@@ -11,7 +11,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | [cluster-clients-at-a-gateway](cluster-clients-at-a-gateway.md) | ten libraries through 60 restarts; why two cluster clients get no map |
 | [phpredis-and-errors](phpredis-and-errors.md) | a refused read that gave `false`; a failed `EXEC` that hung |
 | [reading-ahead](reading-ahead.md), [forms-of-redis](forms-of-redis.md) | a pipeline that is written whole; `INFO` and `COMMAND` as Redis 7 has them |
-| [one-show](one-show.md) | where a closed prefix is stored; second runs and two operators; pools across its edge; why there is no brake |
+| [one-show](one-show.md) | where a closed prefix is stored; second runs and two operators; pools across its edge; the miss at 12 million keys |
 | [guarded-keys](guarded-keys.md) | why no blind write changes a sale; what that costs; guarding earlier sales in place |
 | [cancel](cancel.md) | making a caller's own timeout final without tickets; a null reply; a day of doubt after a restore |
 | [no-watch](no-watch.md) | why `WATCH` is always refused |

@@ -52,7 +52,7 @@ An independent test found the first five within twenty minutes.
 - **That saved replies could be closed with the rest.** The resend of a sale was told that nothing was done.
 - **That rehearsing each batch is enough.** Claims that fitted batch by batch stopped an import half-way, and its only way out deleted a live show. The check now sums them, and `tutti open --prefix` exists.
 - **That a full cluster may simply stop an import.** It stops every other sale too, so the room is checked first.
-- **That the commands would need a brake.** See below.
+- **That a show of any usual size would need a brake.** See below.
 - **That an export cannot disturb a sale,** since it needs no cluster. Written to the nodes' own disk, 90 MB held up their syncs, and the p99 was 36 ms in one run and 364 ms in another.
 
 Of 15 planted bugs, the simulator missed two at first. No basket took from the pool without also marking a seat, and nothing compared the home's stage with the other ensembles.
@@ -68,6 +68,19 @@ Of 15 planted bugs, the simulator missed two at first. No basket took from the p
 | 1 million | no | 15.5 ms | 10.6 s | 20.2 ms | 5.8 s | 20.3 ms |
 | 1 million | yes | 13.1 ms | 18.0 s | 14.3 ms | 11.3 s | 34.0 ms |
 
-The rest doubles the time for which a show is closed, and the sale is well within twice its calm p99 without it, so it was taken out. The 34 ms came just after the export's stall of the disk. A small show's time is nearly all the rounds over 4,096 ensembles.
+The rest doubles the time for which a show is closed, and at these sizes the sale is well within twice its calm p99 without it, so it was taken out. The 34 ms came just after the export's stall of the disk. A small show's time is nearly all the rounds over 4,096 ensembles.
 
 With nodes, sale and command all on two cores, 256 ensembles and 100 orders a second, an import of 60,000 keys took the p99 from 23 to 48 ms. So run the commands on another machine.
+
+## Twelve million keys
+
+Here the aim is missed. Each row is one run without the rest, with the commands' files in memory.
+
+| | Calm p99 | Import | Its p99 | Export | Its p99 | Delete | Its p99 | p99 in the 2 s after |
+|---|---|---|---|---|---|---|---|---|
+| As released | not apart | 76 s | 22 ms | 31 s | 14 ms | 34 s | 187 ms | 93 ms, with the calm |
+| Files given back slowly, on a busier host | 17 ms | 84 s | 102 ms | 31 s | 15 ms | 33 s | 36 ms | 87 ms |
+
+The sale is still slow after the delete has returned, so the orders themselves are not the whole cause. On one node, a delete of 6 million keys shrank the directory from 1,020 to 230 MB, by up to 300 MB at a time, and the filesystem discards freed blocks. So the commit "store: give spare files back a few at a time" removed only about 16 MB at each look. The delete's p99 fell, but not that of the moment after. The import's rose, though the change hardly touches it, and the processors waited 41 s for their host in that run, against 4 s. That proves nothing either way, so the change was taken out again.
+
+Next to try are that limit and the rest, each in turn with the released code on a quiet host, and with a disk for each node. The snapshot that catches up after deletes, and the collections of a heap that shrinks, are the other suspects.

@@ -83,6 +83,7 @@ var scenarios = []scenario{
 	{name: "edges", stories: "savedreplies fullbaskets lapsed punctual timeless gatewayhangups onedoor shortlists"},
 	{name: "runbooks", stories: "rollingupgrade partialloss settings onefollower"},
 	{name: "reads", stories: "listings busyreads"},
+	{name: "sellers", stories: "feed show userlimit"},
 	{name: "names", stories: "namedjoin reloads nodns"},
 	{name: "tools", stories: "fromrelease culprits killedclient"},
 	{name: "elections", nodes: 5, ens: 64, hooks: true, ease: 3,

@@ -109,6 +109,9 @@ var stories = map[string]func(*story){
 	"partialloss":     partialLoss,
 	"settings":        restoredSettings,
 	"onefollower":     oneFollower,
+	"feed":            feedThroughFaults,
+	"show":            showOutAndIn,
+	"userlimit":       userAtItsLimit,
 }
 
 // tell runs a scenario's stories one after another.

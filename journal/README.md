@@ -6,6 +6,7 @@ true when they were written; [docs/](../docs) says what is true now. "The brief"
 | Release 0.5.0 | |
 |---|---|
 | [limits-and-bugs](limits-and-bugs.md) | which known issues became assumptions, and why; what an independent review sent back |
+| [audit-of-095d6031](audit-of-095d6031.md) | an independent audit of 0.5.0: what held, and what it did not reach |
 | [feeds](feeds.md) | entries as hidden keys; trimming by age across a node; where a group lives; two flaws of order that the simulator found |
 | [one-door](one-door.md) | why nodes serve only gateways and Go clients that name the cluster; the greeting; idle callers |
 | [cluster-clients-at-a-gateway](cluster-clients-at-a-gateway.md) | ten libraries through 60 restarts; why two cluster clients get no map |

@@ -112,3 +112,28 @@ The cores waited for the host for 155, 32 and 4 s during the runs of 0.4.0, and 
 | fleet | 0.5.0 | 7.04 7.17 7.68 | 19.71 17.41 17.15 | 26.37 21.25 20.48 | 7.68 6.33 6.01 | 499631 499517 499648 | 16966 16957 16956 | 14.01 13.81 13.53 | 27.11 26.74 26.18 |
 | fleet-writes | 0.4.0 | 17.15 14.59 13.82 | 54.78 67.58 73.73 | 92.16 100 118 | | | 128316 137083 139441 | 14.01 14.31 14.23 | 109 104 102 |
 | fleet-writes | 0.5.0 | 15.49 15.49 15.1 | 72.7 62.46 73.73 | 87.04 76.8 100 | | | 174368 184042 182842 | 14.39 14.51 14.66 | 82.51 78.83 80.21 |
+
+## The same loads, at 530ff46a
+
+The cores waited for the host for 113, 168 and 6 s during the runs of 0.4.0, and for 18, 15 and 9 s during those of 0.5.0. So the medians flatter 0.5.0.
+
+| Load | Release | Hold p50 | Hold p99 | The same, first second | Read p99 | Reads/s | Wins/s | Busy cores | µs a request |
+|---|---|---|---|---|---|---|---|---|---|
+| quiet | 0.4.0 | 1.58 1.47 1.34 | 2.98 2.85 1.82 | 2.91 3.29 1.97 | 0.81 0.69 0.62 | 19195 19196 19197 | 771 774 775 | 2.08 2.37 2.23 | 104 119 112 |
+| quiet | 0.5.0 | 1.44 1.47 1.36 | 2.43 2.4 2.24 | 2.75 2.78 4.03 | 0.77 0.85 0.78 | 19195 19196 19196 | 772 774 773 | 1.29 2.76 1.37 | 64.61 138 68.71 |
+| full | 0.4.0 | 4 3.55 2.78 | 9.6 10.75 5.63 | 14.46 8.96 12.29 | 3.94 6.14 2.14 | 1499582 1499619 1499685 | 48966 48894 48975 | 8.4 8.81 9.41 | 5.43 5.69 6.07 |
+| full | 0.5.0 | 2.72 2.59 2.5 | 7.49 6.97 9.6 | 24.06 12.93 9.73 | 2.37 2.46 2.43 | 1499759 1499774 1499686 | 48923 48917 48862 | 9.01 9.18 8.91 | 5.82 5.93 5.76 |
+| reads | 0.4.0 | 4.99 5.38 2.56 | 11.01 11.26 5.05 | 9.47 10.88 5.25 | 3.46 3.68 2.03 | 3488785 3386615 3719514 | 7987 7769 8498 | 8.78 8.55 10.59 | 2.51 2.52 2.84 |
+| reads | 0.5.0 | 1.82 1.73 1.73 | 4.54 4.35 22.78 | 5.18 5.82 4.93 | 2.08 2.11 1.87 | 3388007 3523327 3522798 | 7754 8072 8063 | 10.4 10.6 10.69 | 3.06 3 3.03 |
+| writes | 0.4.0 | 6.78 6.72 6.08 | 17.92 17.15 19.2 | 26.62 34.3 39.94 | | | 283603 288293 318168 | 10.34 10.5 11.25 | 36.44 36.41 35.35 |
+| writes | 0.5.0 | 8.06 7.81 7.74 | 19.97 19.71 20.73 | 30.46 33.28 31.74 | | | 379382 383501 379287 | 12.8 12.8 12.67 | 33.74 33.38 33.4 |
+| mix | 0.4.0 | 10.11 9.6 4.42 | 22.27 20.73 14.97 | 25.09 23.81 18.94 | 6.46 6.21 4.74 | 2632869 2664839 2943743 | 85881 86864 96053 | 10.13 10.27 11.93 | 3.73 3.73 3.92 |
+| mix | 0.5.0 | 3.01 3.26 3.07 | 11.52 12.93 17.41 | 16 20.22 22.02 | 4.35 4.74 4.54 | 2767201 2800960 2933768 | 90411 91509 95872 | 11.63 11.84 11.86 | 4.07 4.09 3.91 |
+| quiet-baskets | 0.4.0 | 4.67 5.12 4.06 | 6.4 7.62 5.57 | 6.66 6.91 5.5 | 0.89 1.12 0.78 | 19185 19185 19188 | 677 676 683 | 5.48 5.27 6.25 | 276 265 315 |
+| quiet-baskets | 0.5.0 | 3.81 4.06 3.71 | 5.7 6.08 5.7 | 5.7 6.14 6.21 | 0.89 0.85 0.81 | 19186 19187 19190 | 685 676 677 | 4.43 4.54 3.99 | 223 229 201 |
+| baskets | 0.4.0 | 27.65 31.49 22.53 | 94.21 95.23 81.92 | 127 135 112 | | | 9176 8440 10098 | 10.48 9.08 11.75 | 1142 1076 1164 |
+| baskets | 0.5.0 | 36.86 39.42 33.79 | 135 141 133 | 160 180 170 | | | 10044 9856 10370 | 11.15 11.06 11.37 | 1110 1122 1097 |
+| fleet | 0.4.0 | 10.62 12.67 8.96 | 25.86 27.39 26.37 | 35.33 43.01 40.45 | 8.7 8.7 9.21 | 499446 499360 499575 | 16976 16932 16954 | 13.91 13.31 14.3 | 26.93 25.78 27.69 |
+| fleet | 0.5.0 | 7.29 6.91 7.1 | 20.73 17.66 18.94 | 29.44 23.3 17.92 | 7.23 6.59 7.68 | 499569 499537 499683 | 16965 16944 16986 | 13.82 13.67 13.93 | 26.75 26.47 26.96 |
+| fleet-writes | 0.4.0 | 14.21 17.92 14.46 | 66.56 52.73 62.98 | 86.02 69.63 69.63 | | | 137287 123753 135563 | 14.3 13.54 13.86 | 104 109 102 |
+| fleet-writes | 0.5.0 | 14.46 14.46 14.85 | 62.98 65.02 61.44 | 82.94 79.87 92.16 | | | 194450 199679 195031 | 14.64 14.58 14.64 | 75.3 73.02 75.06 |

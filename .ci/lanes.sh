@@ -9,8 +9,8 @@ for name in "$@"; do
 done
 ((EUID == 0)) || { echo "$0 installs packages and makes network namespaces, so it needs root. 'go test ./...' does not." >&2; exit 2; }
 
-# These tests count milliseconds, which the race detector and busy neighbours would upset.
-timed='^TestARollingRestartFailsNoRequest$|^TestARollingUpgradeFailsNoRequest$|^TestSlice$/^lags$|^TestAClientThatHoardsMemory'
+# These tests count milliseconds, or have large batches that must end in time, which the race detector and busy neighbours would upset.
+timed='^TestARollingRestartFailsNoRequest$|^TestARollingUpgradeFailsNoRequest$|^TestSlice$/^lags$|^TestAClientThatHoardsMemory|^TestAGroupGetsEveryEntryAfterItHasHadTooManyPending$'
 
 logs=$PWD/out/$(basename "$0")-$(date +%Y%m%d-%H%M%S)
 scratch=$(mktemp -d /tmp/ci.XXXX) # It is short, since sockets' paths must be.

@@ -40,6 +40,8 @@ type testNode struct {
 	// While triesReads is set, leftovers counts the reads that leave an entry to be deleted.
 	triesReads atomic.Bool
 	leftovers  atomic.Int32
+	// submittedLeftovers counts the submitted requests that do.
+	submittedLeftovers atomic.Int32
 
 	mu       sync.Mutex
 	tables   [testEnsembles]table.Table
@@ -159,7 +161,9 @@ func (n *testNode) apply(req *kv.Request) bool {
 	if req.Op.Run(&tx); tx.Blocked() {
 		return false
 	}
-	n.tickets[id].Note(&tx)
+	if n.tickets[id].Note(&tx); (kv.Raw{Txn: &tx}).Leftover() != nil {
+		n.submittedLeftovers.Add(1)
+	}
 	for _, change := range tx.Changes() {
 		n.seq = tx.Version()
 		keys.Apply(change)

@@ -199,19 +199,18 @@ func TestNoRequestAcrossSlotsIsStartedAfterItsCallerHasHungUp(t *testing.T) {
 }
 
 func TestEveryCommitAndRemnantIsDischargedWithoutAStepOfItsOwn(t *testing.T) {
-	// Each has five other steps, and leaves a commit and one remnant.
+	// Each leaves a commit and one remnant.
 	const requests = 3 * basket.MostNotices
 	n, _, c := setUp(t)
 	n.triesReads.Store(true)
-	before := n.seen()
-	for i := range requests {
-		c.send(fmt.Sprintf("MSET {a}%d 1 {d}%[1]d 1", i))
-	}
-	for range requests {
-		c.expect("OK")
+	const atOnce = 16 // More could run out of time on a busy machine.
+	for i := 1; i <= requests; i++ {
+		if c.send(fmt.Sprintf("MSET {a}%d 1 {d}%[1]d 1", i)); i%atOnce == 0 {
+			c.expect(slices.Repeat([]string{"OK"}, atOnce)...)
+		}
 	}
 	await(t, "all are discharged", func() bool { return n.leftovers.Load() >= requests*2 })
-	if steps := n.seen() - before; steps >= 7*requests {
-		t.Errorf("%d requests have taken %d steps", requests, steps)
+	if steps := n.submittedLeftovers.Load(); steps > 0 {
+		t.Errorf("%d of them have been steps", steps)
 	}
 }

@@ -1,4 +1,4 @@
-// A box office: hold a group of seats, or the best that are left, then extend, confirm or release it.
+// A basket on the Go client: seats of any rows and standing room, within a limit for each fan.
 //
 //	go run ./examples/go 127.0.0.1:7379
 package main
@@ -10,140 +10,122 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/brightgate/tutti/client"
-	"github.com/brightgate/tutti/client/seating"
 )
 
-const holdFor = 10 * time.Minute
+const (
+	holdFor = 10 * time.Minute
+	limit   = 6
+	// A cancel proves nothing once the request's own reply has ended, so it is believed only for half of keep.
+	keep = 2 * time.Minute
+)
 
-// Hold is a group of seats that one order has, until it confirms, releases or runs out of time.
-type Hold struct {
-	Order   string
-	Seats   []string
-	Version client.Version
+// Basket is one order. Each step is one write, and returns client.ErrRefused if one of its clauses has failed.
+// After client.ErrUnknown the step may have been made. Repeat it until it is answered, and meanwhile void no payment.
+type Basket struct {
+	tutti  *client.Client
+	id     string
+	claims []client.Claim
+	// keys are the seats and then the basket's own key, since a claim does not show whether it has been bought.
+	keys []string
 }
 
-// marked returns a value that can come only from this very hold, since it has the first version and the count in it.
-func (h Hold) marked(state string) string {
-	return fmt.Sprintf("%s:%s:%d:%d", state, h.Order, h.Version, len(h.Seats))
-}
-
-// BoxOffice sells the seats of one block, which share a {hash tag}. After an error that is not a
-// refusal, repeat the step.
-type BoxOffice struct {
-	tutti *client.Client
-	block seating.Block
-}
-
-// Hold takes all the seats for an order, whose id must be unique, or returns client.ErrRefused.
-func (b BoxOffice) Hold(ctx context.Context, order string, seats ...string) (Hold, error) {
-	// The order's key outlasts a release, so that repeating this step never takes the seats again. Unlike
-	// other clients, this one need not close a refused order: once a call has an outcome, no copy of it applies.
-	used := client.Item{Key: b.block.OrderKey(order), Value: []byte("held")}
-	version, err := b.swap(ctx, seats, 0, "hold:"+order, holdFor, used)
-	if err != nil {
-		return Hold{}, err
+// NewBasket describes an order, and holds nothing yet. The floor is a pool, with a {hash tag}.
+func NewBasket(tutti *client.Client, fan string, seats []string, floor string, standing int64) Basket {
+	id, tickets := rand.Text(), "limit:{"+fan+"}"
+	claims := []client.Claim{{Pool: tickets, Key: tickets + ":" + id, Amount: int64(len(seats)) + standing, Max: limit, TTL: holdFor}}
+	if standing > 0 {
+		claims = append(claims, client.Claim{Pool: floor, Key: floor + ":" + id, Amount: standing, TTL: holdFor})
 	}
-	return Hold{order, seats, version}, nil
+	return Basket{tutti, id, claims, append(slices.Clone(seats), "basket:{"+fan+"}:"+id)}
 }
 
-// HoldBest takes the best adjacent seats that are free, or returns seating.ErrSoldOut or seating.ErrOrderUsed.
-func (b BoxOffice) HoldBest(ctx context.Context, order string, count int) (Hold, error) {
-	best, err := b.block.HoldBest(ctx, b.tutti, order, count, holdFor)
-	if err != nil {
-		return Hold{}, err
+// Hold takes everything in the basket, or nothing.
+func (b Basket) Hold(ctx context.Context) error {
+	var step client.Basket
+	for _, key := range b.keys {
+		step.IfVersion(key, 0).Set(key, b.value("hold"), holdFor)
 	}
-	return Hold{order, b.block.Seats(best), best.Version}, nil
+	for _, claim := range b.claims {
+		step.Take(claim)
+	}
+	return b.reach(ctx, &step, "hold", "sold")
 }
 
-// Extend makes a hold last for ttl from now, or returns client.ErrRefused if it has ended.
-func (b BoxOffice) Extend(ctx context.Context, h Hold, ttl time.Duration) error {
-	if ttl <= 0 {
-		return errors.New("a hold must be extended by a positive time") // With zero it would never end.
+// Extend starts the hold's time afresh.
+func (b Basket) Extend(ctx context.Context) error {
+	var step client.Basket
+	for _, key := range b.keys {
+		step.IfEqual(key, b.value("hold")).Expire(key, holdFor)
 	}
-	return b.whileHeld(ctx, h, func(version client.Version) error {
-		_, err := b.tutti.CompareAndSet(ctx, ttl, items(h.Seats, version, h.marked("hold"))...)
+	for _, claim := range b.claims {
+		step.Expire(claim.Key, holdFor)
+	}
+	return b.submit(ctx, &step)
+}
+
+// Confirm turns the hold into a sale.
+func (b Basket) Confirm(ctx context.Context) error {
+	var step client.Basket
+	for _, key := range b.keys {
+		step.IfEqual(key, b.value("hold")).Set(key, b.value("sold"), 0)
+	}
+	for _, claim := range b.claims {
+		step.Persist(claim.Key)
+	}
+	return b.reach(ctx, &step, "sold")
+}
+
+// Release gives back what is held. It is refused after a sale.
+func (b Basket) Release(ctx context.Context) error {
+	var step client.Basket
+	for _, key := range b.keys {
+		step.IfEqual(key, b.value("hold")).Delete(key)
+	}
+	for _, claim := range b.claims {
+		step.Delete(claim.Key)
+	}
+	return b.submit(ctx, &step)
+}
+
+func (b Basket) value(state string) []byte { return []byte(state + ":" + b.id) }
+
+// submit applies a step once. If the caller stops waiting, it still finds out what has become of the request.
+func (b Basket) submit(ctx context.Context, step *client.Basket) error {
+	// The request's key has the tag of the first seat, which saves writes.
+	request, sent := client.Request{Key: "request:" + b.keys[0] + ":" + rand.Text(), Keep: keep}, time.Now()
+	_, err := b.tutti.Submit(ctx, request, step)
+	if !errors.Is(err, client.ErrUnknown) && !errors.Is(err, client.ErrCancelled) {
 		return err
-	})
-}
-
-// Confirm makes a hold permanent, or returns client.ErrRefused if it has ended.
-func (b BoxOffice) Confirm(ctx context.Context, h Hold) error {
-	sold := h.marked("sold")
-	err := b.whileHeld(ctx, h, func(version client.Version) error {
-		_, err := b.swap(ctx, h.Seats, version, sold, 0)
-		return err
-	})
-	if errors.Is(err, client.ErrRefused) {
-		// Another call may have ended the hold by selling it. A sale lasts, so that is looked for last.
-		_, err = b.find(ctx, h.Seats, sold)
+	}
+	_, err = b.tutti.CancelBasket(context.WithoutCancel(ctx), request)
+	if errors.Is(err, client.ErrRequestCancelled) && time.Since(sent) > keep/2 {
+		return client.ErrUnknown
 	}
 	return err
 }
 
-// Release frees the seats, unless the hold has ended. If it fails, the hold still expires.
-func (b BoxOffice) Release(ctx context.Context, h Hold) error {
-	err := b.whileHeld(ctx, h, func(version client.Version) error {
-		return b.tutti.CompareAndDelete(ctx, items(h.Seats, version, "")...)
-	})
-	if errors.Is(err, client.ErrRefused) {
+// reach is submit for a step that has succeeded all the same if an earlier call has brought the basket to one of the states.
+func (b Basket) reach(ctx context.Context, step *client.Basket, states ...string) error {
+	err := b.submit(ctx, step)
+	if err == nil {
 		return nil
 	}
-	return err
-}
-
-// whileHeld tries a write at the hold's version, which each extension changes, until it applies or the hold has ended.
-func (b BoxOffice) whileHeld(ctx context.Context, h Hold, write func(client.Version) error) error {
-	for version := h.Version; ; {
-		err := write(version)
-		if !errors.Is(err, client.ErrRefused) {
-			return err
-		}
-		if version, err = b.find(ctx, h.Seats, h.marked("hold")); err != nil {
-			return err
-		}
-	}
-}
-
-func (b BoxOffice) swap(ctx context.Context, seats []string, from client.Version, value string, ttl time.Duration, more ...client.Item) (client.Version, error) {
-	for {
-		version, err := b.tutti.CompareAndSet(ctx, ttl, append(items(seats, from, value), more...)...)
-		isRefused := errors.Is(err, client.ErrRefused)
-		if !isRefused && !errors.Is(err, client.ErrUnknown) {
-			return version, err
-		}
-		// A write whose outcome is unknown may have applied. So may the first attempt of a step that is
-		// being repeated, which is then what refused this one. Either way, one read tells.
-		version, err = b.find(ctx, seats, value)
-		if isRefused || !errors.Is(err, client.ErrRefused) {
-			return version, err
-		}
-	}
-}
-
-// find returns the version of the one write that has given every seat the value, or else client.ErrRefused.
-func (b BoxOffice) find(ctx context.Context, seats []string, value string) (client.Version, error) {
-	found, err := b.tutti.MGet(ctx, seats...)
-	if err != nil {
+	own, readErr := b.tutti.Get(context.WithoutCancel(ctx), b.keys[len(b.keys)-1])
+	if readErr != nil {
 		// The read's own outcome, such as ErrNotApplied, must not pass for the step's.
-		return 0, fmt.Errorf("%w, so repeat the step: %v", client.ErrUnknown, err)
+		return fmt.Errorf("%w, so repeat the step: %v", client.ErrUnknown, readErr)
 	}
-	for _, seat := range found {
-		if string(seat.Value) != value || seat.Version != found[0].Version {
-			return 0, client.ErrRefused
+	for _, state := range states {
+		if slices.Equal(own.Value, b.value(state)) {
+			return nil
 		}
 	}
-	return found[0].Version, nil
-}
-
-func items(seats []string, version client.Version, value string) (items []client.Item) {
-	for _, seat := range seats {
-		items = append(items, client.Item{Key: seat, Version: version, Value: []byte(value)})
-	}
-	return items
+	return err
 }
 
 func main() {
@@ -154,33 +136,44 @@ func main() {
 	tutti, err := client.Dial(ctx, client.Options{Addrs: strings.Split(os.Args[1], ",")})
 	check(err)
 	defer tutti.Close()
-	block := seating.Block{Name: "{" + rand.Text() + ":stalls}", Rows: 2, RowSeats: 4}
-	office := BoxOffice{tutti, block}
-	one, two, three := block.Seat(1, 1), block.Seat(1, 2), block.Seat(1, 3)
+	gig := rand.Text()
+	floor := "{" + gig + ":floor}"
+	check(tutti.SetPool(ctx, floor, 5))
+	basket := func(fan string, rows []int, standing int64) Basket {
+		var seats []string
+		for _, row := range rows {
+			seats = append(seats, fmt.Sprintf("{%s:row%d}:1", gig, row))
+		}
+		return NewBasket(tutti, gig+":"+fan, seats, floor, standing)
+	}
 
-	ann, err := office.Hold(ctx, "ann-1", one, two)
-	fmt.Println("Ann holds seats 1 and 2:", check(err))
-	_, err = office.Hold(ctx, "bob-1", two, three)
-	fmt.Println("Bob holds seats 2 and 3:", check(err))
-	check(office.Release(ctx, ann))
-	bob, err := office.Hold(ctx, "bob-2", two, three)
-	fmt.Println("Ann lets go, and Bob tries again:", check(err))
-	fmt.Println("Bob gets more time:", check(office.Extend(ctx, bob, holdFor)))
-	fmt.Println("Bob buys:", check(office.Confirm(ctx, bob)))
-	fmt.Println("Ann buys after all:", check(office.Confirm(ctx, ann)))
-	cy, err := office.HoldBest(ctx, "cy-1", 2)
-	fmt.Println("Cy holds the best two that are left:", check(err))
-	fmt.Println("Cy buys:", check(office.Confirm(ctx, cy)))
-	_, err = office.HoldBest(ctx, "di-1", 2)
-	fmt.Println("Di finds two together as well:", check(err))
+	ann, bob := basket("ann", []int{7, 9}, 3), basket("bob", []int{8}, 4)
+	say("Ann holds two rows and three places", ann.Hold(ctx))
+	say("Ann goes past her limit", basket("ann", []int{1, 2}, 0).Hold(ctx))
+	say("Cy wants one of her seats", basket("cy", []int{6, 7}, 0).Hold(ctx))
+	say("Bob wants four places", bob.Hold(ctx))
+	say("Ann lets go", ann.Release(ctx))
+	say("Bob tries again", bob.Hold(ctx))
+	say("Bob gets more time", bob.Extend(ctx))
+	say("Bob buys", bob.Confirm(ctx))
+	say("Bob clicks on Buy again", bob.Confirm(ctx))
+	say("Bob lets go after all", bob.Release(ctx))
+	places, err := tutti.GetPool(ctx, floor)
+	check(err)
+	fmt.Println("Places in all, held and sold:", places.Capacity, places.Held, places.Sold)
 }
 
-func check(err error) string {
-	if errors.Is(err, client.ErrRefused) || errors.Is(err, seating.ErrSoldOut) {
-		return "no"
+func say(what string, err error) {
+	if errors.Is(err, client.ErrRefused) {
+		fmt.Println(what + ": no")
+		return
 	}
+	check(err)
+	fmt.Println(what + ": yes")
+}
+
+func check(err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
-	return "yes"
 }

@@ -27,7 +27,8 @@ export class OutcomeUnknown extends Error {}
  * @returns {Promise<Clause | null>}
  */
 export async function submit(tutti, clauses) {
-  const [request, sent] = [`request:${randomUUID()}`, performance.now()];
+  // The request's key has the tag of the first seat, which saves writes.
+  const [request, sent] = [`request:${clauses[0][1]}:${randomUUID()}`, performance.now()];
   let reply;
   for (let isFirst = true; !reply; isFirst = false) {
     try {
@@ -73,7 +74,7 @@ export class Basket {
     this.tutti = tutti;
     this.id = randomUUID();
     const limit = `limit:{${fan}}`;
-    this.takes = [["TAKE", limit, `${limit}:${this.id}`, seats.length + standing, "OF", LIMIT]];
+    this.takes = [["TAKE", limit, `${limit}:${this.id}`, seats.length + standing, "MAX", LIMIT]];
     if (standing) this.takes.push(["TAKE", floor, `${floor}:${this.id}`, standing]);
     this.claims = this.takes.map((take) => take[2]);
     // A claim does not show whether it has been bought, so the basket has a key that does, like a seat.
@@ -82,8 +83,10 @@ export class Basket {
   }
 
   hold() {
-    const writes = [...this.keys.map((key) => ["SET", key, `hold:${this.id}`]), ...this.takes];
-    return this.#reach(["hold", "sold"], [...this.keys.map((key) => ["IFVER", key, 0]), ...writes.map((write) => [...write, "PX", HOLD_MS])]);
+    const isFree = this.keys.map((key) => ["IFVER", key, 0]);
+    const holds = this.keys.map((key) => ["SET", key, `hold:${this.id}`, "PX", HOLD_MS]);
+    const takes = this.takes.map((take) => [...take, "PX", HOLD_MS]);
+    return this.#reach(["hold", "sold"], [...isFree, ...holds, ...takes]);
   }
 
   extend() {

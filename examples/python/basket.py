@@ -24,7 +24,8 @@ class OutcomeUnknown(redis.RedisError):
 def submit(tutti: redis.Redis, clauses: list[Clause]) -> Clause | None:
     """Applies all the clauses, once. Or it changes nothing, and returns the clause that failed or raises a ResponseError.
     Or it raises OutcomeUnknown."""
-    request, sent = f"request:{uuid.uuid4()}", time.monotonic()
+    # The request's key has the tag of the first seat, which saves writes.
+    request, sent = f"request:{clauses[0][1]}:{uuid.uuid4()}", time.monotonic()
     words = [word for clause in clauses for word in clause]
     is_first = True
     while True:
@@ -64,7 +65,7 @@ class Basket:
     def __init__(self, tutti: redis.Redis, fan: str, seats: list[str], floor: str, standing: int) -> None:
         self.tutti, self.id = tutti, uuid.uuid4().hex
         limit = f"limit:{{{fan}}}"
-        self.takes: list[Clause] = [("TAKE", limit, f"{limit}:{self.id}", len(seats) + standing, "OF", LIMIT)]
+        self.takes: list[Clause] = [("TAKE", limit, f"{limit}:{self.id}", len(seats) + standing, "MAX", LIMIT)]
         if standing:
             self.takes.append(("TAKE", floor, f"{floor}:{self.id}", standing))
         self.claims = [take[2] for take in self.takes]
@@ -73,8 +74,10 @@ class Basket:
         self.is_held: list[Clause] = [("IFEQ", key, f"hold:{self.id}") for key in self.keys]
 
     def hold(self) -> Clause | None:
-        writes: list[Clause] = [("SET", key, f"hold:{self.id}") for key in self.keys]
-        return self._reach(["hold", "sold"], [*(("IFVER", key, 0) for key in self.keys), *((*write, "PX", HOLD_MS) for write in writes + self.takes)])
+        is_free = [("IFVER", key, 0) for key in self.keys]
+        holds = [("SET", key, f"hold:{self.id}", "PX", HOLD_MS) for key in self.keys]
+        takes = [(*take, "PX", HOLD_MS) for take in self.takes]
+        return self._reach(["hold", "sold"], [*is_free, *holds, *takes])
 
     def extend(self) -> Clause | None:
         return submit(self.tutti, [*self.is_held, *(("PEXPIRE", key, HOLD_MS) for key in [*self.keys, *self.claims])])

@@ -689,34 +689,32 @@ func fullHall(s *story) {
 	o.balance(0)
 }
 
-// These use an example's BoxOffice. Ann's hold goes through the proxy, and is sent again until it is answered.
+// These use an example's Basket. Ann's hold goes through the proxy, and is sent again until it is answered.
 // If she gets the seats she releases them. Otherwise Bob had them, and he does.
 const (
 	latePython = `import sys
-root, near, far, block, call, rival, ms = sys.argv[1:]
+root, near, far, block, rival, ms = sys.argv[1:]
 sys.dont_write_bytecode = True
 sys.path.insert(0, root + '/examples/python')
-import redis, box_office
-box_office.HOLD_MS = int(ms)
-ann, bob = (box_office.BoxOffice(a, block, 1, 2) for a in (near, far))
-def take(who, order): return who.hold_best(order, 2) if call == 'best' else who.hold(order, [who.seat(1, 1), who.seat(1, 2)])
-his = take(bob, 'bob-1')
-if rival == 'gone': bob.release(his)
-try: hers = take(ann, 'ann-1')
-except redis.RedisError: hers = take(ann, 'ann-1')
-assert his and bool(hers) == (rival == 'gone')
-ann.release(hers) if hers else bob.release(his)`
+import redis, basket
+basket.HOLD_MS = int(ms)
+seats = [block + ':1:1', block + ':1:2']
+ann, bob = (basket.Basket(redis.from_url('redis://' + a), block[1:-1] + fan, seats, '', 0) for a, fan in ((near, 'ann'), (far, 'bob')))
+assert not bob.hold()
+if rival == 'gone': bob.release()
+is_hers = not ann.hold()
+assert is_hers == (rival == 'gone')
+assert not (ann if is_hers else bob).release()`
 
-	lateJavaScript = `const [root, near, far, block, call, rival] = process.argv.slice(1);
-const { BoxOffice } = await import(root + '/examples/javascript/box-office.js');
-const [ann, bob] = [near, far].map(a => new BoxOffice('redis://' + a, block, 1, 2));
-const take = (who, order) => call == 'best' ? who.holdBest(order, 2) : who.hold(order, [who.seat(1, 1), who.seat(1, 2)]);
-const his = await take(bob, 'bob-1');
-if (rival == 'gone') await bob.release(his);
-const hers = await take(ann, 'ann-1');
-if (!his || Boolean(hers) != (rival == 'gone')) process.exit(1);
-await (hers ? ann.release(hers) : bob.release(his));
-process.exit();`
+	lateJavaScript = `const [root, near, far, block, rival] = process.argv.slice(1);
+const { Basket } = await import(root + '/examples/javascript/basket.js');
+const { Redis } = (await import('node:module')).createRequire(root + '/examples/javascript/')('ioredis');
+const seats = [block + ':1:1', block + ':1:2'];
+const [ann, bob] = [[near, 'ann'], [far, 'bob']].map(([a, fan]) => new Basket(new Redis('redis://' + a), block.slice(1, -1) + fan, seats, '', 0));
+if (await bob.hold()) process.exit(1);
+if (rival == 'gone') await bob.release();
+const isHers = !(await ann.hold());
+process.exit(isHers != (rival == 'gone') || (await (isHers ? ann : bob).release()) ? 1 : 0);`
 )
 
 // withhold is a proxy that keeps back the first request with a mark in it, and resets its sender. The function that it
@@ -774,11 +772,11 @@ func lateCopies(s *story) {
 		programs["JavaScript"] = []string{"node", "--input-type=module", "-e", lateJavaScript}
 	}
 	// try returns how long the copy has taken the seats for.
-	try := func(language, call, rival string, length, delay time.Duration) time.Duration {
-		block := fmt.Sprintf("{%s-%s-%s-%d}", language, call, rival, delay)
-		near, deliver := withhold(g.addr(), "hold:ann-1")
+	try := func(language, rival string, length, delay time.Duration) time.Duration {
+		block := fmt.Sprintf("{%s-%s-%d}", language, rival, delay)
+		near, deliver := withhold(g.addr(), "CAS.DO")
 		out, err := exec.Command("timeout", slices.Concat([]string{"30"}, programs[language],
-			[]string{*root, user + near, user + g.addr(), block, call, rival, itoa(length.Milliseconds())})...).CombinedOutput()
+			[]string{*root, user + near, user + g.addr(), block, rival, itoa(length.Milliseconds())})...).CombinedOutput()
 		need(err == nil, "the example in %s failed: %s", language, oneLine(string(out[max(0, len(out)-400):])))
 		time.Sleep(delay)
 		need(ask(5*time.Second, g, "GET", block+":1:1") == nil, "the seats of %s were not released", block)
@@ -789,14 +787,12 @@ func lateCopies(s *story) {
 		return d(int(max(left, 0)))
 	}
 	for language := range programs {
-		for _, call := range []string{"chosen", "best"} {
-			for _, rival := range []string{"gone", "there"} {
-				left := try(language, call, rival, 10*time.Minute, 0)
-				expect("B3 P41", left == 0, "in %s, a late copy of the %s example's hold of %s seats, with a rival %s, took them for %v, with nobody told", s.name, language, call, rival, left)
-			}
-			if language == "Python" {
-				expect("B3 P41", try(language, call, "gone", d(1000), d(1500)) == 0, "in %s, a copy of a hold of %s seats that was later than the hold is long took them again", s.name, call)
-			}
+		for _, rival := range []string{"gone", "there"} {
+			left := try(language, rival, 10*time.Minute, 0)
+			expect("B3 P41", left == 0, "in %s, a late copy of the %s example's hold, with a rival %s, took the seats for %v, with nobody told", s.name, language, rival, left)
+		}
+		if language == "Python" {
+			expect("B3 P41", try(language, "gone", d(1000), d(1500)) == 0, "in %s, a copy of a hold that was later than the hold is long took the seats again", s.name)
 		}
 	}
 }

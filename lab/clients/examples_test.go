@@ -3,319 +3,15 @@
 package clients
 
 import (
+	"os"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
 )
-
-// endKeys is a quoted script that stands for the end of some keys' timers. They are guarded, so DEL cannot.
-const endKeys = `"for _, k in ipairs(KEYS) do local v = redis.call('CAS.GET', k)[1][2] if v > 0 then redis.call('CAS.DEL', k, v) end end"`
-
-// These tell the story of the Go example's TestAReusedOrderBuysOnlyWhatItHolds. An id can be used again once
-// its order's key has ended, which reuse brings about.
-const (
-	reusedOrderInPython = `
-import sys
-sys.dont_write_bytecode = True
-sys.path.insert(0, "../../examples/python")
-from box_office import BoxOffice
-office = BoxOffice(sys.argv[1], "{python}", 1, 2)
-one, two = office.seat(1, 1), office.seat(1, 2)
-def reuse(order, seats):
-    office.tutti.eval(` + endKeys + `, 1, "order:{python}:" + order)
-    return office.hold(order, seats)
-pair = office.hold_best("ann", 2)
-office.release(pair)
-released = reuse("ann", [one])
-office.release(released)
-single = reuse("ann", [one])
-office.hold("bob", [two])
-answers = [office.hold("ann", [one, two]), *map(office.confirm, [single, single, pair, released])]
-more = [office.seat(2, 1), office.seat(2, 2)]
-answers += map(office.confirm, [office.hold("cat", more), office.hold("cat", more[:1])])
-print(*("yes" if answer else "no" for answer in answers))
-try:
-    print(office.hold_best("ann", 2))
-except Exception as error:
-    print(str(error).split()[0])
-`
-	reusedOrderInJavaScript = `
-import { BoxOffice } from "../../examples/javascript/box-office.js";
-const office = new BoxOffice(process.argv[1], "{javascript}", 1, 2);
-const [one, two] = [office.seat(1, 1), office.seat(1, 2)];
-async function reuse(order, seats) {
-  await office.tutti.eval(` + endKeys + `, 1, "order:{javascript}:" + order);
-  return office.hold(order, seats);
-}
-const pair = await office.holdBest("ann", 2);
-await office.release(pair);
-const released = await reuse("ann", [one]);
-await office.release(released);
-const single = await reuse("ann", [one]);
-await office.hold("bob", [two]);
-const answers = [await office.hold("ann", [one, two])];
-for (const hold of [single, single, pair, released]) answers.push(await office.confirm(hold));
-const more = [office.seat(2, 1), office.seat(2, 2)];
-for (const hold of [await office.hold("cat", more), await office.hold("cat", [more[0]])]) answers.push(await office.confirm(hold));
-console.log(answers.map((answer) => (answer ? "yes" : "no")).join(" "));
-console.log(await office.holdBest("ann", 2).catch((error) => error.message.split(" ")[0]));
-office.tutti.disconnect();
-`
-)
-
-func TestAReusedOrderBuysOnlyWhatItHolds(t *testing.T) {
-	t.Parallel()
-	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
-	for _, argv := range [][]string{
-		{python, "-c", reusedOrderInPython, gateway},
-		{"node", "--input-type=module", "-e", reusedOrderInJavaScript, gateway},
-	} {
-		if out := run(t, argv...); out != "no yes yes no no yes no\nORDERUSED\n" {
-			t.Errorf("%s printed:\n%s", argv[0], out)
-		}
-	}
-}
-
-// In these, a second call with the same arguments stands for a copy of the first that arrives late.
-const (
-	lateCopiesInPython = `
-import sys
-sys.dont_write_bytecode = True
-sys.path.insert(0, "../../examples/python")
-from box_office import BoxOffice
-office = BoxOffice(sys.argv[1], "{python}", 1, 1)
-seats = [office.seat(1, 1)]
-office.release(office.hold("ann", seats))
-answers = [office.hold("ann", seats)]
-bob = office.hold("bob", seats)
-answers += [bob, office.hold("cy", seats), office.hold_best("di", 1)]
-office.release(bob)
-answers += [office.hold("cy", seats), office.hold_best("di", 1), office.hold("ed", seats)]
-print(*("yes" if answer else "no" for answer in answers))
-`
-	lateCopiesInJavaScript = `
-import { BoxOffice } from "../../examples/javascript/box-office.js";
-const office = new BoxOffice(process.argv[1], "{javascript}", 1, 1);
-const seats = [office.seat(1, 1)];
-await office.release(await office.hold("ann", seats));
-const answers = [await office.hold("ann", seats)];
-const bob = await office.hold("bob", seats);
-answers.push(bob, await office.hold("cy", seats), await office.holdBest("di", 1));
-await office.release(bob);
-answers.push(await office.hold("cy", seats), await office.holdBest("di", 1), await office.hold("ed", seats));
-console.log(answers.map((answer) => (answer ? "yes" : "no")).join(" "));
-office.tutti.disconnect();
-`
-)
-
-func TestALateCopyOfAHoldTakesNoSeat(t *testing.T) {
-	t.Parallel()
-	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
-	for _, argv := range [][]string{
-		{python, "-c", lateCopiesInPython, gateway},
-		{"node", "--input-type=module", "-e", lateCopiesInJavaScript, gateway},
-	} {
-		if out := run(t, argv...); out != "no yes no no no no yes\n" {
-			t.Errorf("%s printed:\n%s", argv[0], out)
-		}
-	}
-}
-
-// These record every command of four holds: one that is released, one that is refused, and one of each with
-// best.lua. Then the orders' keys end, and all the commands arrive again, close together and then far apart.
-const (
-	veryLateCopiesInPython = `
-import sys
-sys.dont_write_bytecode = True
-sys.path.insert(0, "../../examples/python")
-from box_office import BoxOffice
-office = BoxOffice(sys.argv[1], "{python}", 1, 1)
-seat, send, sent = office.seat(1, 1), office.tutti.execute_command, []
-def record(*command, **options):
-    sent.append(command)
-    return send(*command, **options)
-office.tutti.execute_command = record
-office.release(office.hold_best("ann", 1))
-bob = office.hold("bob", [seat])
-assert not office.hold("cy", [seat]) and not office.hold_best("di", 1)
-office.release(bob)
-def end_orders():
-    send("EVAL", ` + endKeys + `, 4, *("order:{python}:" + order for order in ("ann", "bob", "cy", "di")))
-for ends_again in (False, True):
-    end_orders()
-    for command in sent:
-        try:
-            send(*command)
-        except Exception as error:
-            assert str(error).startswith("ORDERUSED"), error
-        if send("EXISTS", seat):
-            sys.exit(f"{command} took the seat")
-        if ends_again:
-            end_orders()
-print("free")
-`
-	veryLateCopiesInJavaScript = `
-import assert from "node:assert";
-import { BoxOffice } from "../../examples/javascript/box-office.js";
-const office = new BoxOffice(process.argv[1], "{javascript}", 1, 1);
-const { tutti } = office;
-await tutti.ping();
-const [seat, send, sent] = [office.seat(1, 1), tutti.sendCommand, []];
-tutti.sendCommand = (command, ...rest) => {
-  sent.push(command);
-  return send.call(tutti, command, ...rest);
-};
-await office.release(await office.holdBest("ann", 1));
-const bob = await office.hold("bob", [seat]);
-assert(!(await office.hold("cy", [seat])) && !(await office.holdBest("di", 1)));
-await office.release(bob);
-tutti.sendCommand = send;
-const endOrders = () => tutti.eval(` + endKeys + `, 4, ["ann", "bob", "cy", "di"].map((order) => "order:{javascript}:" + order));
-for (const endsAgain of [false, true]) {
-  await endOrders();
-  for (const { name, args } of sent) {
-    await tutti.call(name, ...args).catch((error) => assert.match(error.message, /^ORDERUSED/));
-    assert(!(await tutti.exists(seat)), name + " took the seat");
-    if (endsAgain) await endOrders();
-  }
-}
-console.log("free");
-tutti.disconnect();
-`
-)
-
-func TestACopyThatIsLaterThanAHoldIsLongTakesNoSeat(t *testing.T) {
-	t.Parallel()
-	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
-	for language, argv := range map[string][]string{
-		"Python":     {python, "-c", veryLateCopiesInPython, gateway},
-		"JavaScript": {"node", "--input-type=module", "-e", veryLateCopiesInJavaScript, gateway},
-	} {
-		t.Run(language, func(t *testing.T) {
-			if out := run(t, argv...); out != "free\n" {
-				t.Errorf("it printed:\n%s", out)
-			}
-		})
-	}
-}
-
-// In these a hold is answered OOM, as its repeat is on a full cluster, while the first copy is on its way. That
-// copy arrives afterwards, or just before.
-const (
-	failedHoldsInPython = `
-import contextlib, sys, redis
-sys.dont_write_bytecode = True
-sys.path.insert(0, "../../examples/python")
-from box_office import BoxOffice
-office = BoxOffice(sys.argv[1], "{python}", 1, 1)
-seat, send = office.seat(1, 1), office.tutti.execute_command
-office.release(office.hold_best("loads the script", 1))
-for early in (False, True):
-    for name, hold in (("chosen", lambda order: office.hold(order, [seat])), ("best", lambda order: office.hold_best(order, 1))):
-        order, late = f"{name}{early}", []
-        def fail_once(*command, **options):
-            if late or f"hold:{order}" not in command:
-                return send(*command, **options)
-            late.append(command)
-            if early:
-                send(*command)
-            raise redis.ResponseError("OOM no room")
-        office.tutti.execute_command = fail_once
-        try:
-            office.release(hold(order))
-            print("held")
-        except redis.ResponseError:
-            with contextlib.suppress(redis.ResponseError):  # The script refuses it with ORDERUSED.
-                send(*late[0])
-            print("stranded" if send("DEL", seat) else "free")
-            office.release(hold(order))  # A repeat of the step finds the seat free.
-`
-	failedHoldsInJavaScript = `
-import { BoxOffice } from "../../examples/javascript/box-office.js";
-import { createRequire } from "node:module";
-const { ReplyError } = createRequire(process.cwd() + "/../../examples/javascript/")("ioredis");
-const office = new BoxOffice(process.argv[1], "{javascript}", 1, 1);
-const { tutti } = office;
-await office.release(await office.holdBest("loads the script", 1));
-const [seat, send] = [office.seat(1, 1), tutti.sendCommand];
-for (const early of [false, true]) {
-  for (const [name, hold] of [["chosen", (order) => office.hold(order, [seat])], ["best", (order) => office.holdBest(order, 1)]]) {
-    const order = name + early;
-    let late;
-    tutti.sendCommand = (command, ...rest) => {
-      if (late || !command.args.includes("hold:" + order)) return send.call(tutti, command, ...rest);
-      late = [command.name, ...command.args];
-      return Promise.resolve(early && tutti.call(...late)).then(() => Promise.reject(new ReplyError("OOM no room")));
-    };
-    try {
-      await office.release(await hold(order));
-      console.log("held");
-    } catch {
-      await tutti.call(...late).catch(() => {}); // The script refuses it with ORDERUSED.
-      console.log((await tutti.del(seat)) ? "stranded" : "free");
-      await office.release(await hold(order)); // A repeat of the step finds the seat free.
-    }
-  }
-}
-tutti.disconnect();
-`
-)
-
-func TestAHoldThatEndsInAnErrorWithdrawsItsOrder(t *testing.T) {
-	t.Parallel()
-	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
-	for _, argv := range [][]string{
-		{python, "-c", failedHoldsInPython, gateway},
-		{"node", "--input-type=module", "-e", failedHoldsInJavaScript, gateway},
-	} {
-		if out := run(t, argv...); out != "free\nfree\nheld\nheld\n" {
-			t.Errorf("%s printed:\n%s", argv[0], out)
-		}
-	}
-}
-
-// These tell the story of the Go example's TestAnExtendedHoldCanBeReleasedAndConfirmed.
-const (
-	extensionsInPython = `
-import sys
-sys.dont_write_bytecode = True
-sys.path.insert(0, "../../examples/python")
-from box_office import BoxOffice
-office, hour = BoxOffice(sys.argv[1], "{python}", 1, 2), 3600000
-ann = office.hold_best("ann", 2)
-answers = [office.extend(ann, hour), office.extend(ann, 2 * hour), office.tutti.pttl(ann.seats[1]) > hour]
-office.release(ann)
-bob = office.hold("bob", ann.seats)
-answers += [office.extend(bob), office.extend(ann), office.confirm(ann), office.confirm(bob), office.confirm(bob), office.extend(bob)]
-print(*("yes" if answer else "no" for answer in answers), office.tutti.pttl(bob.seats[1]))
-`
-	extensionsInJavaScript = `
-import { BoxOffice } from "../../examples/javascript/box-office.js";
-const [office, hour] = [new BoxOffice(process.argv[1], "{javascript}", 1, 2), 3600000];
-const ann = await office.holdBest("ann", 2);
-const answers = [await office.extend(ann, hour), await office.extend(ann, 2 * hour), (await office.tutti.pttl(ann.seats[1])) > hour];
-await office.release(ann);
-const bob = await office.hold("bob", ann.seats);
-answers.push(await office.extend(bob), await office.extend(ann), await office.confirm(ann));
-answers.push(await office.confirm(bob), await office.confirm(bob), await office.extend(bob));
-console.log(answers.map((answer) => (answer ? "yes" : "no")).join(" "), await office.tutti.pttl(bob.seats[1]));
-office.tutti.disconnect();
-`
-)
-
-func TestAnExtendedHoldCanBeReleasedAndConfirmed(t *testing.T) {
-	t.Parallel()
-	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
-	for _, argv := range [][]string{
-		{python, "-c", extensionsInPython, gateway},
-		{"node", "--input-type=module", "-e", extensionsInJavaScript, gateway},
-	} {
-		if out := run(t, argv...); out != "yes yes yes yes no no yes yes no -1\n" {
-			t.Errorf("%s printed:\n%s", argv[0], out)
-		}
-	}
-}
 
 func TestTheExamplesOfBaskets(t *testing.T) {
 	t.Parallel()
@@ -359,11 +55,21 @@ process.argv.splice(1, 0, path);
 import(path).then(() => require("assert").equal(seen.size, 10));
 `
 	)
-	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
-	for _, argv := range [][]string{{python, "-c", lossyPython, gateway}, {"node", "-e", lossyJavaScript, gateway}} {
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 3})
+	gateway := startGateway(t, cluster)
+	for _, argv := range [][]string{
+		{python, "../../examples/python/basket.py", gateway},
+		{python, "-c", lossyPython, gateway},
+		{"node", "../../examples/javascript/basket.js", gateway},
+		{"node", "-e", lossyJavaScript, gateway},
+	} {
 		if out := run(t, argv...); out != story {
-			t.Errorf("%s printed:\n%s", argv[0], out)
+			t.Errorf("%s printed:\n%s", argv[:2], out)
 		}
+	}
+	// The example in Go does not name the clause that failed.
+	if out := run(t, "go", "run", "../../examples/go", cluster.Address()[0]); out != regexp.MustCompile(`, at .*`).ReplaceAllString(story, "") {
+		t.Errorf("go printed:\n%s", out)
 	}
 }
 
@@ -490,39 +196,48 @@ func TestABasketThatTimesOutIsSettledByACancel(t *testing.T) {
 	}
 }
 
-// In these a confirm applies, and is answered as a second copy of it might be.
+// These record every request of a hold that is released and of one that is refused. Then the seat is free, and all of them arrive again.
 const (
-	resentConfirmInPython = `
+	lateCopiesInPython = `
 import sys, redis
 sys.dont_write_bytecode = True
 sys.path.insert(0, "../../examples/python")
-from box_office import BoxOffice
-office = BoxOffice(sys.argv[1], "{python}", 1, 1)
-hold, send = office.hold_best("ann", 1), office.tutti.execute_command
-def resent(*command: object) -> None:
+from basket import Basket
+tutti = redis.from_url("redis://" + sys.argv[1])
+send, sent = tutti.execute_command, []
+def record(*command: object, **options: object) -> object:
+    sent.append(command)
+    return send(*command, **options)
+tutti.execute_command = record
+ann, bob = (Basket(tutti, "python" + fan, ["{python}1"], "{floor}", 0) for fan in ("ann", "bob"))
+assert not ann.hold() and bob.hold() and not ann.release()
+for command in sent:
     send(*command)
-    raise redis.ResponseError("NOTAPPLIED too few peers")
-office.tutti.execute_command = resent
-try:
-    office.confirm(hold)
-except redis.RedisError as error:
-    print(error)
+    print(command[0], send("EXISTS", "{python}1"))
 `
-	resentConfirmInJavaScript = `
-import { BoxOffice } from "../../examples/javascript/box-office.js";
-const office = new BoxOffice(process.argv[1], "{javascript}", 1, 1);
-const [hold, send] = [await office.holdBest("ann", 1), office.tutti.call.bind(office.tutti)];
-office.tutti.call = (...command) => send(...command).then(() => Promise.reject(new Error("NOTAPPLIED too few peers")));
-console.log(await office.confirm(hold).catch((error) => error.message));
-office.tutti.disconnect();
+	lateCopiesInJavaScript = `
+import assert from "node:assert";
+import { Basket } from "../../examples/javascript/basket.js";
+import { createRequire } from "node:module";
+const { Redis } = createRequire(process.cwd() + "/../../examples/javascript/")("ioredis");
+const tutti = new Redis(process.argv[1]);
+const [send, sent] = [tutti.call.bind(tutti), []];
+tutti.call = (...command) => sent.push(command) && send(...command);
+const [ann, bob] = ["ann", "bob"].map((fan) => new Basket(tutti, "javascript" + fan, ["{javascript}1"], "{floor}", 0));
+assert(!(await ann.hold()) && (await bob.hold()) && !(await ann.release()));
+for (const command of sent) {
+  await send(...command);
+  console.log(command[0], await send("EXISTS", "{javascript}1"));
+}
+tutti.disconnect();
 `
 )
 
-func TestAConfirmThatFailsDoesNotDenyTheSale(t *testing.T) {
+func TestALateCopyOfAHoldTakesNoSeat(t *testing.T) {
 	t.Parallel()
 	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
-	for _, argv := range [][]string{{python, "-c", resentConfirmInPython, gateway}, {"node", "--input-type=module", "-e", resentConfirmInJavaScript, gateway}} {
-		if out := run(t, argv...); out != "the seats may have been sold, so repeat the step\n" {
+	for _, argv := range [][]string{{python, "-c", lateCopiesInPython, gateway}, {"node", "--input-type=module", "-e", lateCopiesInJavaScript, gateway}} {
+		if out := run(t, argv...); strings.Count(out, "CAS.DO 0\n") != 3 || strings.Contains(out, "1") {
 			t.Errorf("%s printed:\n%s", argv[0], out)
 		}
 	}
@@ -558,5 +273,23 @@ func TestABasketIsRightHoweverItsClientDecodesReplies(t *testing.T) {
 		if out := run(t, argv...); out != "yes yes yes yes no no\n" {
 			t.Errorf("%s printed:\n%s", argv[0], out)
 		}
+	}
+}
+
+func TestTheManualsCommandsHoldTheBestSeatsOnce(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile("../../docs/clients.md")
+	devtest.Must(t, err)
+	commands := regexp.MustCompile("(?s)```sh\n(script=.*?)```").FindSubmatch(page)
+	if commands == nil {
+		t.Fatal("the page has no commands that load the script")
+	}
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1}))
+	// After the page's commands, the seats are released and the last command comes again.
+	out := run(t, "bash", "-ec", `cd ../..; redis-cli() { command redis-cli -u redis://`+gateway+` "$@"; }
+`+string(commands[1])+`for seat in 11 12 13 14; do redis-cli DELIFEQ "{gig}:1:$seat" hold:ann-1; done
+`+regexp.MustCompile(`redis-cli ONCE .*\n`).FindString(string(commands[1]))+`redis-cli EXISTS '{gig}:1:11'`)
+	if want := "1 11 1  1 1 1 1  1 11 1  0"; !slices.Equal(strings.Fields(out), strings.Fields(want)) {
+		t.Errorf("got %q, and not %q", out, want)
 	}
 }

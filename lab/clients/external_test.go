@@ -116,31 +116,6 @@ func run(t *testing.T, argv ...string) string {
 	return string(out)
 }
 
-func TestExamples(t *testing.T) {
-	t.Parallel()
-	const story = `Ann holds seats 1 and 2: yes
-Bob holds seats 2 and 3: no
-Ann lets go, and Bob tries again: yes
-Bob gets more time: yes
-Bob buys: yes
-Ann buys after all: no
-Cy holds the best two that are left: yes
-Cy buys: yes
-Di finds two together as well: no
-`
-	cluster := devtest.Start(t, devcluster.Config{Nodes: 3})
-	gateway := startGateway(t, cluster)
-	for _, argv := range [][]string{
-		{"go", "run", "../../examples/go", cluster.Address()[0]},
-		{python, "../../examples/python/box_office.py", gateway},
-		{"node", "../../examples/javascript/box-office.js", gateway},
-	} {
-		if out := run(t, argv...); out != story {
-			t.Errorf("%v printed:\n%s", argv, out)
-		}
-	}
-}
-
 // TestRedisTools asks the gateway for its count of errors, because redis-benchmark counts an
 // error reply as a success.
 func TestRedisTools(t *testing.T) {

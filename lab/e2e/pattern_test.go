@@ -10,7 +10,7 @@ import (
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
-// This is the pattern of docs/clients.md, with a short hold. Its keys end by their timer before the copies arrive.
+// This is the short path of docs/clients.md, with a key for the order and a short hold. Its keys end by their timer before the copies arrive.
 func TestAVeryLateCopyOfAHoldTakesNoSeat(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1})

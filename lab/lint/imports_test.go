@@ -19,7 +19,7 @@ func TestImportRules(t *testing.T) {
 		{"client", func(pkg string) bool { return within(pkg, "lab") }},
 		{"internal", func(pkg string) bool { return within(pkg, "lab") }},
 		{"internal/redis/gateway", func(pkg string) bool { return within(pkg, "internal/node", "internal/store") }},
-		{"internal/redis/resp", func(pkg string) bool { return within(pkg, "internal/redis/local", "internal/redis/gateway") }},
+		{"internal/redis/resp", func(pkg string) bool { return within(pkg, "internal/redis/gateway") }},
 	} {
 		checked := 0
 		for pkg := range packages {

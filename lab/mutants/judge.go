@@ -41,6 +41,8 @@ func (m mutant) suite() string {
 		return "./client"
 	case pkg == "redis/lua":
 		return "./internal/redis/script" // The language is tested with its libraries.
+	case pkg == "redis/tunnel":
+		return "./internal/redis/resp" // It is tested with the clients that it must give way to.
 	case pkg == "store/legacy":
 		return "./internal/store" // It is tested through the migration.
 	case slices.Contains(unsimulated, pkg):

@@ -8,13 +8,13 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/hot"
 	"github.com/brightgate/tutti/internal/base/metric"
-	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 )
 
 func at(step int) time.Time { return time.Unix(1e9, 0).Add(time.Duration(step) * Step) }
 
 // work records steps of 500 reads and one sync each.
-func work(d *Diary, from, to int, sync time.Duration, hottest resp.Hottest) *Diary {
+func work(d *Diary, from, to int, sync time.Duration, hottest monitor.Hottest) *Diary {
 	for step := from; step <= to; step++ {
 		totals := d.last.Totals
 		var reads, syncs metric.Durations
@@ -38,7 +38,7 @@ func look(t *Timeline, step int, diaries ...*Diary) *Report {
 
 func TestEachStepCountsOnceThroughSilenceAndRestarts(t *testing.T) {
 	var timeline Timeline
-	quiet := func(d *Diary, from, to int) *Diary { return work(d, from, to, time.Millisecond, resp.Hottest{}) }
+	quiet := func(d *Diary, from, to int) *Diary { return work(d, from, to, time.Millisecond, monitor.Hottest{}) }
 	a, b := quiet(new(Diary), 1, 500), quiet(new(Diary), 1, 500)
 	check := func(r *Report) {
 		t.Helper()
@@ -61,7 +61,7 @@ func TestEachStepCountsOnceThroughSilenceAndRestarts(t *testing.T) {
 }
 
 func TestNodesAndChartsShowTheSameStep(t *testing.T) {
-	d := work(work(new(Diary), 1, 1, time.Millisecond, resp.Hottest{}), 2, 2, time.Second, resp.Hottest{})
+	d := work(work(new(Diary), 1, 1, time.Millisecond, monitor.Hottest{}), 2, 2, time.Second, monitor.Hottest{})
 	var timeline Timeline
 	timeline.Add(at(2), "n0", d.After(at(2), 0))
 	if r := timeline.Report(at(2), nil); r.Nodes[0].Syncs != r.Latest().Syncs {
@@ -70,18 +70,18 @@ func TestNodesAndChartsShowTheSameStep(t *testing.T) {
 }
 
 func TestFindings(t *testing.T) {
-	loads := func(part, total int64) resp.Hottest {
+	loads := func(part, total int64) monitor.Hottest {
 		load := hot.Load{Requests: part}
-		return resp.Hottest{Total: hot.Load{Requests: total}, Tags: []hot.Item[string]{{Of: "{row7}", Load: load}},
-			Clients: []hot.Item[resp.Client]{{Of: resp.Client{User: "ann", Address: "::1", Name: "bot"}, Load: load}}}
+		return monitor.Hottest{Total: hot.Load{Requests: total}, Tags: []hot.Item[string]{{Of: "{row7}", Load: load}},
+			Clients: []hot.Item[monitor.Client]{{Of: monitor.Client{User: "ann", Address: "::1", Name: "bot"}, Load: load}}}
 	}
 	for _, c := range []struct {
 		syncs   []time.Duration
-		hottest resp.Hottest
+		hottest monitor.Hottest
 		want    string
 	}{
-		{[]time.Duration{1, 5, 1}, resp.Hottest{}, "A sync takes 5 ms on n1."},
-		{[]time.Duration{40, 1, 50}, resp.Hottest{}, "A sync takes 50 ms on n2, 40 ms on n0."},
+		{[]time.Duration{1, 5, 1}, monitor.Hottest{}, "A sync takes 5 ms on n1."},
+		{[]time.Duration{40, 1, 50}, monitor.Hottest{}, "A sync takes 50 ms on n2, 40 ms on n0."},
 		{[]time.Duration{5, 5, 6}, loads(10, 11), ""},
 		{[]time.Duration{1}, loads(5000, 5001), "{row7} gets 99% of the reported requests, 1000 a second. That leaves out 1 of 2 nodes, which did not report."},
 		{[]time.Duration{1, 1}, loads(3000, 5000), "{row7} gets 60% of all requests, 1200 a second.bot (user ann at ::1) sends 60% of all requests, 1200 a second."},
@@ -101,11 +101,11 @@ func TestFindings(t *testing.T) {
 }
 
 func TestTheUsualClientIsNotAccusedBesideANewcomer(t *testing.T) {
-	type client = hot.Item[resp.Client]
+	type client = hot.Item[monitor.Client]
 	of := func(name string, requests, writes int64) client {
-		return client{Of: resp.Client{Name: name}, Load: hot.Load{Requests: requests, Writes: writes}}
+		return client{Of: monitor.Client{Name: name}, Load: hot.Load{Requests: requests, Writes: writes}}
 	}
-	all := func(clients ...client) (h resp.Hottest) {
+	all := func(clients ...client) (h monitor.Hottest) {
 		for _, c := range clients {
 			h.Total.Add(c.Load)
 		}
@@ -114,7 +114,7 @@ func TestTheUsualClientIsNotAccusedBesideANewcomer(t *testing.T) {
 	}
 	shop := of("shop", 70000, 3000)
 	for name, c := range map[string]struct {
-		before, now resp.Hottest
+		before, now monitor.Hottest
 		want        string
 	}{
 		"the only writer":         {all(), all(shop, of("bot", 200000, 0)), "bot"},
@@ -139,9 +139,9 @@ func TestAPauseIsNeitherWorkNorASlowDisk(t *testing.T) {
 		late   time.Duration
 		pauses int64
 	}{"within a step": {0, 1}, "for three steps": {3 * Step, 0}} {
-		d := work(new(Diary), 1, 1, time.Millisecond, resp.Hottest{})
-		busy := work(work(new(Diary), 1, 1, time.Millisecond, resp.Hottest{}), 2, 2, 3*time.Second, resp.Hottest{})
-		d.Record(Reading{Due: at(2), At: at(2).Add(c.late), Totals: busy.last.Totals, Pauses: c.pauses}, resp.Hottest{}.Top)
+		d := work(new(Diary), 1, 1, time.Millisecond, monitor.Hottest{})
+		busy := work(work(new(Diary), 1, 1, time.Millisecond, monitor.Hottest{}), 2, 2, 3*time.Second, monitor.Hottest{})
+		d.Record(Reading{Due: at(2), At: at(2).Add(c.late), Totals: busy.last.Totals, Pauses: c.pauses}, monitor.Hottest{}.Top)
 		r := look(new(Timeline), 2+int(c.late/Step), d)
 		last := r.Moments[len(r.Moments)-1]
 		if !last.At.Equal(at(2)) || last.Reads.PerSecond != 100 || last.SlowestDisk.Node != "" || len(r.Findings) > 0 {

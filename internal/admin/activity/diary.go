@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/metric"
-	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -27,13 +27,13 @@ const (
 type Counts struct {
 	Reads, Writes, Refusals metric.Histogram   `json:",omitzero"`
 	Syncs, RoundTrips       metric.Histogram   `json:",omitzero"`
-	Stages                  resp.Stages        `json:",omitzero"`
+	Stages                  monitor.Stages     `json:",omitzero"`
 	Errors                  [wire.Codes]uint64 `json:",omitzero"`
 }
 
 // CountsOf returns the part of a node's counts that its clients' port keeps.
-func CountsOf(s resp.Stats) Counts {
-	return Counts{Reads: s.Commands[resp.Read], Writes: s.Commands[resp.Write], Refusals: s.Commands[resp.Refusal], Stages: s.Stages, Errors: s.Errors}
+func CountsOf(s monitor.Stats) Counts {
+	return Counts{Reads: s.Commands[monitor.Read], Writes: s.Commands[monitor.Write], Refusals: s.Commands[monitor.Refusal], Stages: s.Stages, Errors: s.Errors}
 }
 
 func (c *Counts) histograms() []*metric.Histogram {
@@ -72,7 +72,7 @@ type Point struct {
 	// Age is the time since the step ended. Unlike a date, it holds whatever the node's clock says.
 	Age time.Duration
 	Counts
-	Hottest resp.Hottest
+	Hottest monitor.Hottest
 
 	ended time.Time
 }
@@ -101,7 +101,7 @@ func UntilStepEnds(now time.Time) time.Duration {
 
 // Record ends a step, given resp.Server.TakeHottest. If the node has slept through the end of the step, what
 // it has counted is from before then, and the steps until it woke get no point.
-func (d *Diary) Record(r Reading, takeHottest func(n int) resp.Hottest) {
+func (d *Diary) Record(r Reading, takeHottest func(n int) monitor.Hottest) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.points) == steps {

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/brightgate/tutti/internal/base/hot"
-	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 )
 
 // Finding is something that stands out. Its Advice never holds users' text, and so is safe to copy.
@@ -53,7 +53,7 @@ func (r *Report) conclude() {
 		}
 	}
 	unusual := m.Total
-	suspects := slices.DeleteFunc(slices.Clone(m.Clients), func(client hot.Item[resp.Client]) bool {
+	suspects := slices.DeleteFunc(slices.Clone(m.Clients), func(client hot.Item[monitor.Client]) bool {
 		usual := r.usual(client, m.Total)
 		if usual {
 			unusual = less(unusual, client.Load)
@@ -65,7 +65,7 @@ func (r *Report) conclude() {
 		if part := largePart(load, m.Total, hotShare); part != "" && largePart(load, unusual, greedyShare) != "" {
 			part = cmp.Or(largePart(load, m.Total, greedyShare), part)
 			advice := "It may be your own application, so first find out whose it is: CLIENT LIST on a node shows its connections. If the load is not meant, slow it down at its source."
-			if client.Of.Library == resp.GatewayLibrary {
+			if client.Of.Library == monitor.GatewayLibrary {
 				advice = "A gateway speaks for many callers. CLIENT LIST on that gateway counts the commands of each."
 			}
 			find("Busiest client", Describe(client.Of)+" sends "+r.ofWhat(part), advice)
@@ -85,10 +85,10 @@ func (r *Report) ofWhat(share string) string {
 
 // usual reports whether a client had about its present load before nearly all the rest came.
 // Then it is not what has changed, however large its share.
-func (r *Report) usual(client hot.Item[resp.Client], total hot.Load) bool {
+func (r *Report) usual(client hot.Item[monitor.Client], total hot.Load) bool {
 	hardlyAny := max(total.Requests-client.Requests, trifling.Requests) / 10
 	return slices.ContainsFunc(r.Moments[:len(r.Moments)-1], func(m Moment) bool {
-		return slices.ContainsFunc(m.Clients, func(then hot.Item[resp.Client]) bool {
+		return slices.ContainsFunc(m.Clients, func(then hot.Item[monitor.Client]) bool {
 			growth := less(client.Load, then.Load)
 			return then.Of == client.Of && m.Total.Requests-then.Requests < hardlyAny &&
 				growth.Requests <= then.Requests/2+trifling.Requests && growth.Writes <= then.Writes/2+trifling.Writes && growth.Bytes <= then.Bytes/2+trifling.Bytes
@@ -145,6 +145,6 @@ func largePart(load, total hot.Load, share float64) string {
 }
 
 // Describe names a client in a sentence.
-func Describe(c resp.Client) string {
+func Describe(c monitor.Client) string {
 	return fmt.Sprintf("%s (user %s at %s)", cmp.Or(c.Name, c.Library, "unnamed"), c.User, c.Address)
 }

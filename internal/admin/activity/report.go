@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/metric"
-	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -27,7 +27,7 @@ type Moment struct {
 	// Missing counts the Members whose part is not in its sums, since they are silent, or have started since.
 	Missing int `json:"missing"`
 	Figures
-	resp.Hottest
+	monitor.Hottest
 	// SlowestDisk goes by each node's mean sync, and SlowestTrip by its median round trip.
 	SlowestDisk Worst `json:"slowest_disk"`
 	SlowestTrip Worst `json:"slowest_trip"`
@@ -82,7 +82,7 @@ func figuresOf(c *Counts) Figures {
 	f := Figures{flowOf(c.Reads), flowOf(c.Writes), flowOf(c.Refusals), flowOf(c.Syncs), flowOf(c.RoundTrips), map[string]float64{}, map[string]float64{}}
 	for i, h := range c.Stages {
 		if h.Count() > 0 {
-			f.Stages[resp.StageNames[i]] = millis(h.Mean())
+			f.Stages[monitor.StageNames[i]] = millis(h.Mean())
 		}
 	}
 	for code, n := range c.Errors {

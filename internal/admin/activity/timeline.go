@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/hot"
-	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 )
 
 // Timeline adds up the diaries of a cluster's nodes, which it knows by their names. The zero value is empty.
@@ -21,7 +21,7 @@ type Timeline struct {
 // moment is one Step of all the nodes.
 type moment struct {
 	Counts
-	hottest    resp.Hottest
+	hottest    monitor.Hottest
 	disk, trip Worst
 	// from has the nodes that it is the sum of.
 	from map[string]bool

@@ -343,3 +343,8 @@ func ping(_ *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	}
 	return nil
 }
+
+// ErrSubcommand is the reply to a subcommand that is unknown, or has the wrong arguments.
+func ErrSubcommand(args Args) *wire.Error {
+	return wire.Errorf(wire.Err, "unknown subcommand or wrong number of arguments: Tutti does not support '%.64s %.64s' in this form", args[0], args[1])
+}

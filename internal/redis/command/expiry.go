@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -170,4 +171,16 @@ func persist(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	}
 	out.Flag(e.Expiry != 0)
 	return nil
+}
+
+// LongestWait keeps times from overflowing. A longer wait is refused.
+const LongestWait = 365 * 24 * time.Hour
+
+// ParseWait reads the milliseconds for which a command is to wait.
+func ParseWait(arg []byte) (time.Duration, *wire.Error) {
+	ms, ok := wire.ParseInt(arg)
+	if !ok || ms < 0 || ms > LongestWait.Milliseconds() {
+		return 0, wire.Errorf(wire.Err, "the time to wait must be from 0 to %d milliseconds", LongestWait.Milliseconds())
+	}
+	return time.Duration(ms) * time.Millisecond, nil
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 )
 
 func TestAWriteDoesNotOvertakeABundledRead(t *testing.T) {
@@ -104,7 +104,7 @@ func TestLongPipelinesKeepTheirOrderThroughRefusals(t *testing.T) {
 		}
 		return kv.Done
 	})
-	reads := g.front.Stats().Commands[resp.Read].Count()
+	reads := g.front.Stats().Commands[monitor.Read].Count()
 	for range 8 {
 		var commands, replies []string
 		for range 1 + random.IntN(400) {
@@ -125,7 +125,7 @@ func TestLongPipelinesKeepTheirOrderThroughRefusals(t *testing.T) {
 		c.send(commands...)
 		c.expect(replies...)
 	}
-	if counted := g.front.Stats().Commands[resp.Read].Count(); counted != reads {
+	if counted := g.front.Stats().Commands[monitor.Read].Count(); counted != reads {
 		t.Errorf("%d reads were counted as %d", reads, counted)
 	}
 	await(t, "the pipelines' memory is given back", func() bool { return g.front.Stats().BufferBytes == 0 })

@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/resp"
+	"github.com/brightgate/tutti/internal/redis/scan"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -161,7 +162,7 @@ func (c *caller) Flush(arrived time.Time) *wire.Error {
 		if err := c.mayWrite(f, g.pauses.instant(now), now); err != nil {
 			return err
 		}
-		return resp.FlushCluster(cluster.ensembles, func(cursors []uint64) ([]int, *wire.Error) {
+		return flushCluster(cluster.ensembles, func(cursors []uint64) ([]int, *wire.Error) {
 			cluster.deadline = g.answerBy(time.Now())
 			return askAll(cluster, "TUTTI.FLUSH", 1, cursors, mux.ScanPlaces)
 		})
@@ -184,7 +185,7 @@ func (c *caller) Scan(arrived time.Time, cursor uint64, count, wanted int, optio
 	var keys [][]byte
 	var end uint64
 	first := func(s surveyed) admission.Footprint {
-		cursor, end = resp.ScanSpan(cursor, wanted, s.ensembles)
+		cursor, end = scan.Span(cursor, wanted, s.ensembles)
 		return s.scanning(cursor)
 	}
 	err := c.survey(arrived, first, func(cluster surveyed) *wire.Error {

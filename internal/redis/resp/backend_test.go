@@ -293,7 +293,7 @@ func (f *fixture) newClient(socket net.Conn) *testClient {
 }
 
 func encode(args ...string) []byte {
-	return wire.Encode(false, func(out *wire.Output) { writeEach(out, []any{args}) })
+	return wire.Encode(false, func(out *wire.Output) { wire.WriteEach(out, []any{args}) })
 }
 
 // send pipelines inline commands in one write.

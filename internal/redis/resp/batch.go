@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/monitor"
+	"github.com/brightgate/tutti/internal/redis/turns"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -12,10 +14,10 @@ type batch struct {
 	// out is nil between batches.
 	out      *wire.Output
 	arrived  time.Time
-	answered [Kinds]int
+	answered [monitor.Kinds]int
 	// started counts its requests that were submitted.
 	started  int
-	keptTurn keptTurn
+	keptTurn turns.Kept
 	// awaited is how many replies phpredis would wait for, if the batch is an EXEC that may be its own.
 	awaited int
 }
@@ -55,7 +57,7 @@ func (c *conn) runBatch() *wire.Error {
 		}
 		rest = rest[size:]
 		// Lookups and blank requests never reach answer.
-		if (len(ahead.requests) == 0 || len(ahead.lookups) > 0 && len(rest) > 0) && c.budget.member.Steps(len(ahead.lookups)) {
+		if (len(ahead.requests) == 0 || len(ahead.lookups) > 0 && len(rest) > 0) && c.budget.Member.Steps(len(ahead.lookups)) {
 			c.takeTurn(shortLine)
 		}
 	}
@@ -77,8 +79,8 @@ func (c *conn) afterReply() {
 	if c.replyLoan > 0 || c.replyFirst {
 		c.replyFirst = false
 		c.settle()
-		c.budget.cover(&c.replyLoan, 0)
-	} else if c.forwarder != nil && c.forwarder.writes && c.started >= shortPipeline && c.budget.member.Congested() {
+		c.budget.Cover(&c.replyLoan, 0)
+	} else if c.forwarder != nil && c.forwarder.writes && c.started >= shortPipeline && c.budget.Member.Congested() {
 		// Otherwise a crowd of pipelines would start more than can be committed in time. A node need not do this, since the Go client
 		// has a limit of its own, and shares a connection among callers who must not wait for each other's ensembles.
 		c.forwarder.pace()
@@ -118,25 +120,25 @@ func (c *conn) endBatch() {
 	took := time.Since(c.arrived)
 	for kind, n := range c.answered {
 		if n > 0 {
-			c.counters.observe(Kind(kind), n, took)
+			c.counters.Observe(monitor.Kind(kind), n, took)
 		}
 	}
-	if reads := c.answered[Read]; reads > 0 {
-		c.budget.member.CountReads(reads)
+	if reads := c.answered[monitor.Read]; reads > 0 {
+		c.budget.Member.CountReads(reads)
 	}
-	if c.answered[Other] > 0 { // Only those change the session.
+	if c.answered[monitor.Other] > 0 { // Only those change the session.
 		c.card.update(&c.session)
 	}
-	if took >= slowAfter {
-		c.server.slowLog.noteBatch(c, took)
+	if took >= monitor.SlowAfter {
+		c.noteSlowBatch(took)
 	}
-	c.answered, c.started = [Kinds]int{}, 0
+	c.answered, c.started = [monitor.Kinds]int{}, 0
 	if f := c.frames; f != nil {
 		c.sealFrame()
 		freeOutput(c.out)
 		c.out, f.out = f.out, nil
 	}
-	if !c.publish() || c.budget.evicted() {
+	if !c.publish() || c.budget.Evicted() {
 		c.quitting = true
 	}
 	c.out, c.op.out = nil, nil
@@ -163,9 +165,9 @@ func (c *conn) settle() { betweenBatches(c, func() { c.awaitReplies(c.replies.se
 // betweenBatches is for a wait that needs the requests so far to be under way.
 func betweenBatches(c *conn, wait func()) {
 	c.endBatch()
-	c.budget.member.Stop()
+	c.budget.Member.Stop()
 	wait()
-	c.budget.member.Start()
+	c.budget.Member.Start()
 	c.beginBatch()
 }
 
@@ -178,7 +180,7 @@ func (c *conn) fail(err *wire.Error) {
 
 // writeError may be called on any goroutine.
 func (c *conn) writeError(out *wire.Output, to audience, err *wire.Error) {
-	c.counters.errors[err.Code].Add(1)
+	c.counters.Errors[err.Code].Add(1)
 	err = to.word(err)
 	c.lastFailure.Store(err)
 	out.Error(err)

@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/table"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -88,15 +89,15 @@ func TestAConnectionThatCanRepayIsNotClosed(t *testing.T) {
 			if name == "a wait" {
 				f = start(t, Config{BufferBytes: 1 << 20, Patience: time.Hour, Gateway: &fakeGateway{saw: func(*Forwarded) {}}})
 			}
-			f.exhaust(f.resources.store)
+			f.exhaust(f.resources.Store)
 			hoarder := f.dial().introduced()
 			hoarder.Write(append(encode("INCR", "a"), c.first...))
 			hoarder.reply()
 			f.await("it has borrowed", func() bool { return f.Stats().BufferBytes > 700_000 || f.Stats().Errors[wire.TryAgain] > 0 })
 			var loan fair.Loan
 			other := f.Ledger.Open(fair.ClientID{}, func(<-chan struct{}) {})
-			f.resources.memory.Cover(other, &loan, 400_000)
-			defer f.resources.memory.Cover(other, &loan, 0)
+			f.resources.Memory.Cover(other, &loan, 400_000)
+			defer f.resources.Memory.Cover(other, &loan, 0)
 			hoarder.expect(map[bool]string{true: "TRYAGAIN...", false: "NOTAPPLIED..."}[f.isNode()])
 			hoarder.Write(c.rest)
 			hoarder.script("PING => PONG")
@@ -143,7 +144,7 @@ func TestLargeWritesWaitWhileTheNodeIsBehind(t *testing.T) {
 	value := strings.Repeat("v", table.MaxValueBytes)
 	large := encode("MSET", "a", value, "{a}2", value, "{a}3", value, "{a}4", value)
 	node.behind.Store(true)
-	node.with(func() { node.afterRead = func() { f.delay(f.resources.store, time.Millisecond) } })
+	node.with(func() { node.afterRead = func() { f.delay(f.resources.Store, time.Millisecond) } })
 	c.Write(large)
 	c.expect("TRYAGAIN too many scripts or large requests...")
 	c.script("SET a 1 => OK")
@@ -155,8 +156,8 @@ func TestLargeWritesWaitWhileTheNodeIsBehind(t *testing.T) {
 func TestOrdinaryRequestsNeverWaitOrPay(t *testing.T) {
 	f := start(t, Config{BufferBytes: 1})
 	f.dial().script("SCRIPT LOAD return(1) => ...")
-	f.exhaust(f.resources.store)
-	f.exhaust(f.resources.processors)
+	f.exhaust(f.resources.Store)
+	f.exhaust(f.resources.Processors)
 	c := f.dial()
 	c.script("SET a " + strings.Repeat("v", 2000) + " => OK\nGETRANGE a 0 0 => v\nCAS.SET {a}2 0 x PX 1000 => 2\nSETBIT b 800 1 => 0")
 	c.send("INCR c", "INCR c", "MULTI", "INCR c", "EXEC", "MGET"+strings.Repeat(" c", 100), "TUTTI.SCAN 0")
@@ -195,9 +196,9 @@ func TestEveryCostlyRequestWaitsForTimeAndIsRefusedUnapplied(t *testing.T) {
 		client.do("SET", "a", long)
 		client.expect("OK")
 		if c.usesProcessors {
-			f.exhaust(f.resources.processors)
+			f.exhaust(f.resources.Processors)
 		} else {
-			f.exhaust(f.resources.store)
+			f.exhaust(f.resources.Store)
 		}
 		var requests []byte
 		for _, args := range c.pipeline {
@@ -221,7 +222,7 @@ func TestEveryCostlyRequestWaitsForTimeAndIsRefusedUnapplied(t *testing.T) {
 func TestAHugeWriteWaitsApartFromSmallerOnes(t *testing.T) {
 	f := start(t, Config{})
 	c, value := f.dial(), strings.Repeat("v", table.MaxValueBytes)
-	f.exhaust(f.resources.hugeWrites)
+	f.exhaust(f.resources.HugeWrites)
 	go c.Write(slices.Concat(encode("MSET", "a", value, "{a}2", value, "{a}3", value), encode("SET", "b", value), encode("EXISTS", "a")))
 	c.expect("TRYAGAIN too many scripts or large requests...", "OK", "0")
 }
@@ -243,7 +244,7 @@ func TestAHugeWriteThatIsLateDoesNotDelayItsRepeat(t *testing.T) {
 	})
 	go c.Write(c.encodeChain(by(2000), strings.Join(request, " ")))
 	c.expectFrom(1, "late ...")
-	if !f.resources.hugeWrites.TryEnter(f.Ledger.Open(fair.ClientID{}, nil), 1) {
+	if !f.resources.HugeWrites.TryEnter(f.Ledger.Open(fair.ClientID{}, nil), 1) {
 		t.Error("a write that was refused has kept its charge")
 	}
 }
@@ -299,7 +300,7 @@ func TestAScriptThatOnlyReadsSeesOneInstantOfKeysThatNeverRest(t *testing.T) {
 
 func TestAScriptThatCannotWriteNeedsNoTurn(t *testing.T) {
 	f := start(t, Config{Authenticate: granting(func(_, _ string) auth.Role { return auth.Read })})
-	f.turnstileOf(slot.Of("a")).turn.TryEnter(f.Ledger.Open(fair.ClientID{}, nil), turnCost)
+	f.turnstileOf(slot.Of("a")).Turn.TryEnter(f.Ledger.Open(fair.ClientID{}, nil), budget.TurnCost)
 	f.dial().script("AUTH x => OK\nEVAL return(1) 1 a => 1\nEVAL_RO return(2) 1 a => 2")
 }
 
@@ -382,7 +383,7 @@ func TestAnEarlierCommandCannotHideTheCostOfAWrite(t *testing.T) {
 		c := f.dial()
 		// The second request also leaves an input buffer that takes a whole pipeline at once.
 		c.script("SETRANGE a 100000 x => 100001\nSET {a}2 " + long + long + " => OK")
-		f.exhaust(f.resources.store)
+		f.exhaust(f.resources.Store)
 		c.send(pipeline...)
 		// All of them wait at once, since each takes a second.
 		defer func() {
@@ -400,7 +401,7 @@ func TestAnEarlierCommandCannotHideTheCostOfAWrite(t *testing.T) {
 // A gateway asks thousands of ensembles one by one, so each must not queue behind scripts for nothing.
 func TestCountingKeysThatHaveNoTimersNeedsNoProcessor(t *testing.T) {
 	f := start(t, Config{})
-	f.exhaust(f.resources.processors)
+	f.exhaust(f.resources.Processors)
 	f.dial().script("SET a x => OK\nTUTTI.COUNT 3 => 1")
 }
 

@@ -20,12 +20,12 @@ func loneConn(t *testing.T, config Config) (*conn, net.Conn) {
 func TestALoginForgivesNoWork(t *testing.T) {
 	c, _ := loneConn(t, Config{Authenticate: granting(func(_, _ string) auth.Role { return auth.Read })})
 	c.visit = newVisit(c)
-	c.budget.member.Charge(time.Second)
+	c.budget.Member.Charge(time.Second)
 	for _, password := range []string{"one", "one", "another"} {
 		if err := c.login("default", password); err != nil {
 			t.Fatal(err)
 		}
-		if !c.budget.member.Due() {
+		if !c.budget.Member.Due() {
 			t.Fatalf("after a login with %q it owes nothing", password)
 		}
 	}
@@ -39,9 +39,9 @@ func TestBlankRequestsTakeTurnsWithinABatch(t *testing.T) {
 			t.Errorf("%d bytes of %q were parsed at once", size, blank)
 		}
 		ahead.free()
-		c.budget.member.Charge(time.Second)
+		c.budget.Member.Charge(time.Second)
 		c.input = append(c.input, blank...)
-		if err := c.runBatch(); err != nil || c.budget.member.Due() {
+		if err := c.runBatch(); err != nil || c.budget.Member.Due() {
 			t.Errorf("%q took no turn, and the error was %v", blank, err)
 		}
 	}
@@ -51,8 +51,8 @@ func TestInputIsChargedBeforeItIsARequest(t *testing.T) {
 	c, client := loneConn(t, Config{})
 	c.input = make([]byte, 0, 1<<20)
 	go client.Write(make([]byte, cap(c.input)))
-	c.budget.member.Start()
-	if err := c.read(); err != nil || !c.budget.member.Due() {
+	c.budget.Member.Start()
+	if err := c.read(); err != nil || !c.budget.Member.Due() {
 		t.Errorf("it owes no turn for %d bytes, and the error was %v", len(c.input), err)
 	}
 }

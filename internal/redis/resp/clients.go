@@ -12,30 +12,20 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // This file shows connections to operators, and ends them: CLIENT LIST and CLIENT KILL.
-
-// Client is all the connections that look alike. Its text is printable, and has no spaces.
-type Client struct {
-	User    string `json:"user"`
-	Address string `json:"address"`
-	Name    string `json:"name,omitempty"`
-	// Library is what it gave to CLIENT SETINFO, or GatewayLibrary, or "tutti-go".
-	Library string `json:"library,omitempty"`
-}
-
-// GatewayLibrary marks a Client that stands for all of one user's callers at a gateway.
-const GatewayLibrary = "tutti-gateway"
 
 // card is what operators are shown of a connection. Other goroutines may use only the first four fields.
 type card struct {
 	id     uint64
 	from   string
 	born   time.Time
-	client atomic.Pointer[Client]
+	client atomic.Pointer[monitor.Client]
 
 	library  string
 	relays   bool
@@ -45,15 +35,15 @@ type card struct {
 func (c *card) init(id uint64, from string) {
 	c.id, c.from, c.born = id, from, time.Now()
 	host, _, _ := net.SplitHostPort(from)
-	c.client.Store(&Client{User: auth.DefaultUser, Address: host})
+	c.client.Store(&monitor.Client{User: auth.DefaultUser, Address: host})
 }
 
 // update publishes what the session has become.
-func (c *card) update(s *session) *Client {
+func (c *card) update(s *session) *monitor.Client {
 	shown := c.client.Load()
-	now := Client{cmp.Or(s.identity.user, auth.DefaultUser), shown.Address, s.name, c.library}
+	now := monitor.Client{User: cmp.Or(s.identity.user, auth.DefaultUser), Address: shown.Address, Name: s.name, Library: c.library}
 	if c.relays {
-		now.Library = GatewayLibrary
+		now.Library = monitor.GatewayLibrary
 	} else if s.greeted {
 		now.Library = "tutti-go"
 	}
@@ -79,7 +69,7 @@ func serveClient(c *conn, args command.Args) *wire.Error {
 	case wire.Is(args[1], "kill") && len(args) > 2:
 		return killClients(c, args[2:])
 	case wire.Is(args[1], "setinfo") && len(args) == 4 && wire.Is(args[2], "lib-name"):
-		c.card.library = strings.ReplaceAll(printable(args[3]), " ", "_")
+		c.card.library = strings.ReplaceAll(monitor.Printable(args[3]), " ", "_")
 	}
 	return c.session.client(c.out, c.id, c.socket, args)
 }
@@ -121,7 +111,7 @@ func chooseClients(asker *conn, filters command.Args, skipMe bool) ([]*conn, *wi
 		}
 	}
 	slices.SortFunc(chosen, func(a, b *conn) int { return cmp.Compare(a.id, b.id) })
-	return slices.DeleteFunc(chosen, func(c *conn) bool { return skipMe && c == asker || c.budget.evicted() }), nil
+	return slices.DeleteFunc(chosen, func(c *conn) bool { return skipMe && c == asker || c.budget.Evicted() }), nil
 }
 
 func listClients(c *conn, filters command.Args) *wire.Error {
@@ -131,14 +121,14 @@ func listClients(c *conn, filters command.Args) *wire.Error {
 	}
 	var lines strings.Builder
 	for _, other := range chosen {
-		var stats Stats
-		other.counters.addTo(&stats)
+		var stats monitor.Stats
+		other.counters.AddTo(&stats)
 		client, age := other.card.client.Load(), time.Since(other.card.born)
 		fmt.Fprintf(&lines, "id=%d addr=%s laddr=%s name=%s age=%d idle=%d flags=N db=0 user=%s lib-name=%s tot-cmds=%d\n",
 			other.id, other.card.from, other.socket.LocalAddr(), client.Name, age/time.Second,
-			min(age, time.Since(other.replies.lastSent()))/time.Second, client.User, client.Library, stats.commands())
-		if !c.budget.cover(&c.replyLoan, lines.Cap()) {
-			return errNoBuffer
+			min(age, time.Since(other.replies.lastSent()))/time.Second, client.User, client.Library, stats.TotalCommands())
+		if !c.budget.Cover(&c.replyLoan, lines.Cap()) {
+			return budget.ErrNoBuffer
 		}
 	}
 	c.out.Verbatim(lines.String())
@@ -164,7 +154,7 @@ func killClients(c *conn, filters command.Args) *wire.Error {
 		if other == c {
 			c.quitting = true
 		} else {
-			other.counters.killed.Store(true)
+			other.counters.Killed.Store(true)
 			other.evict()
 		}
 	}
@@ -180,8 +170,8 @@ func killClients(c *conn, filters command.Args) *wire.Error {
 }
 
 // blameOperator returns an eviction's notice with the true cause, if that was CLIENT KILL.
-func (c *counters) blameOperator(notice *wire.Error) *wire.Error {
-	if c.killed.Load() && (notice == errEvicted || notice == errNoBuffer) {
+func (c *conn) blameOperator(notice *wire.Error) *wire.Error {
+	if c.counters.Killed.Load() && (notice == errEvicted || notice == budget.ErrNoBuffer) {
 		return wire.Errorf(notice.Code, "an operator has ended this connection, so nothing more will be run from it")
 	}
 	return notice

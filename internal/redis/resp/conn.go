@@ -15,7 +15,9 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/protocol/mux"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -45,9 +47,9 @@ type conn struct {
 	socket      net.Conn
 	address     netip.Addr
 	chargedAs   fair.ClientID
-	budget      budget
+	budget      budget.Budget
 	replies     replies
-	counters    *counters
+	counters    *monitor.Counters
 	sender      Sender
 	outstanding outstanding
 	card
@@ -65,7 +67,7 @@ type conn struct {
 	frames *framing
 
 	// tunnel is nil unless this client has opened one.
-	tunnel *tunnel
+	tunnel *openedTunnel
 	// tunnelled is set if this connection is itself the other end of a tunnel.
 	tunnelled atomic.Bool
 
@@ -100,7 +102,7 @@ type request struct {
 	op        operation
 	startBy   mono.Time
 	terms     terms
-	kind      Kind
+	kind      monitor.Kind
 	replyLoan fair.Loan // for a large reply that was made on the spot
 	queued    bool      // it was submitted, and will be counted when it finishes
 	// replyFirst is set if its reply must be sent before the next request runs. During a long wait, a hang-up
@@ -132,21 +134,21 @@ type lasting struct {
 }
 
 func newConn(s *Server, socket net.Conn, id uint64) *conn {
-	c := &conn{server: s, socket: socket, counters: new(counters)}
+	c := &conn{server: s, socket: socket, counters: new(monitor.Counters)}
 	c.inbox = inbox{conn: c, input: make([]byte, 0, idleInput)}
 	c.delays.sent = &c.replies
 	c.address = auth.Source(socket.RemoteAddr().String())
 	c.card.init(id, socket.RemoteAddr().String())
-	c.budget.resources = s.resources
-	c.budget.life, c.budget.end = context.WithCancel(context.Background())
+	c.budget.Shared = s.resources
+	c.budget.Life, c.budget.End = context.WithCancel(context.Background())
 	c.chargedAs.Address = c.address
-	c.budget.account = s.Ledger.Open(c.chargedAs, c.recall)
-	c.budget.member = c.budget.rota.Join(c.chargedAs)
+	c.budget.Account = s.Ledger.Open(c.chargedAs, c.recall)
+	c.budget.Member = c.budget.Rota.Join(c.chargedAs)
 	c.replies.init(c)
 	c.role = s.firstRole()
 	if s.Gateway != nil {
 		c.sender.HungUp = s.Sockets.HangUpProbe(socket)
-		upstream := s.Gateway.Open(socket, &c.sender, c.budget.account)
+		upstream := s.Gateway.Open(socket, &c.sender, c.budget.Account)
 		c.forwarder = &forwarder{conn: c, upstream: upstream}
 		c.executor = c.forwarder
 		c.replies.gathers = true
@@ -159,13 +161,13 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 
 // drop closes the connection for the client's fault, after the reply in hand.
 func (c *conn) drop() {
-	c.counters.dropped.Store(true)
+	c.counters.Dropped.Store(true)
 	c.quitting = true
 }
 
 // cutOff closes the socket at once, without a word. It may be called on any goroutine.
 func (c *conn) cutOff() {
-	c.counters.dropped.Store(true)
+	c.counters.Dropped.Store(true)
 	c.executor.cutOff()
 	tcp.Underlying(c.socket).Close()
 }
@@ -173,8 +175,8 @@ func (c *conn) cutOff() {
 // evict ends the connection as a shutdown would: whatever has started gets its true reply, if the client
 // takes that promptly, and nothing more is run. It may be called on any goroutine.
 func (c *conn) evict() {
-	c.counters.dropped.Store(true)
-	c.budget.end()
+	c.counters.Dropped.Store(true)
+	c.budget.End()
 	c.socket.SetReadDeadline(time.Now())
 	c.socket.SetWriteDeadline(time.Now().Add(linger))
 }
@@ -190,12 +192,12 @@ func (s *session) evictionNotice() *wire.Error {
 	case s.greeted:
 		return errEvicted
 	}
-	return errNoBuffer
+	return budget.ErrNoBuffer
 }
 
 // outlet is what a goroutine other than the connection's needs, to send what no request is waiting for.
 type outlet struct {
-	budget  *budget
+	budget  *budget.Budget
 	replies *replies
 	cutOff  func()
 }
@@ -204,29 +206,29 @@ func (c *conn) outlet() outlet { return outlet{&c.budget, &c.replies, c.cutOff} 
 
 // ending reports whether the connection must read nothing more.
 func (c *conn) ending() bool {
-	return c.server.closing.Load() || c.budget.evicted()
+	return c.server.closing.Load() || c.budget.Evicted()
 }
 
 func (c *conn) serve() {
-	defer c.budget.account.Close()
-	defer c.budget.end()
-	defer c.budget.member.Leave()
+	defer c.budget.Account.Close()
+	defer c.budget.End()
+	defer c.budget.Member.Leave()
 	defer c.identity.forget()
 	c.setDeadline()
 	if c.visit != nil {
 		c.visit.shakeHands(c)
 	}
 	// From here on, all but waiting counts as work, whether or not a command comes of it.
-	c.budget.member.Start()
+	c.budget.Member.Start()
 	var fatal *wire.Error
 	for fatal == nil && !c.quitting && !c.ending() && c.ahead.overrun == nil {
 		if fatal = c.read(); fatal == nil {
-			began := c.budget.ledger.Now()
-			if c.budget.member.Due() {
+			began := c.budget.Ledger.Now()
+			if c.budget.Member.Due() {
 				c.takeTurn(keepBatch)
 			}
 			if fatal = c.runBatch(); c.frames != nil {
-				c.replies.crowded.Store(c.budget.ledger.Now()-began > crowdedAfter)
+				c.replies.crowded.Store(c.budget.Ledger.Now()-began > crowdedAfter)
 			}
 			c.watchExec()
 			if c.wantsFrames {
@@ -244,11 +246,11 @@ func (c *conn) serve() {
 	if c.frames != nil {
 		c.endFrames()
 	}
-	if fatal == nil && c.tunnel == nil && c.budget.evicted() {
-		fatal = c.counters.blameOperator(c.evictionNotice())
+	if fatal == nil && c.tunnel == nil && c.budget.Evicted() {
+		fatal = c.blameOperator(c.evictionNotice())
 	}
 	if fatal != nil {
-		c.counters.dropped.Store(true)
+		c.counters.Dropped.Store(true)
 		c.server.Log.Debug("dropping a client", "client", c.socket.RemoteAddr(), "reason", fatal.Text)
 		c.sayLast(fatal)
 	} else if c.greeted && c.tunnel == nil && (c.server.closing.Load() || c.tunnelled.Load()) {
@@ -263,10 +265,11 @@ func (c *conn) serve() {
 	c.endTransaction()
 	// A timer that has been stopped can keep the connection alive for a while.
 	c.input, c.parser, c.call, c.op = nil, wire.Parser{}, command.Call{}, operation{}
-	c.budget.cover(&c.inputLoan, 0)
-	c.budget.cover(&c.argsLoan, 0)
+	c.budget.Cover(&c.inputLoan, 0)
+	c.budget.Cover(&c.argsLoan, 0)
 	if c.tunnel != nil {
-		c.tunnel.splice()
+		c.tunnel.Splice(c.server.life)
+		c.server.releaseTunnel(c.tunnel)
 	}
 	hangUp(c.socket, c.server.closing.Load())
 }

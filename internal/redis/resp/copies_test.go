@@ -14,7 +14,7 @@ func TestCommandsBesideAScriptBorrowBeforeTheyCopy(t *testing.T) {
 	}
 	c.send("EXEC", "EXISTS k")
 	c.expect("TRYAGAIN...", "0")
-	if lent := f.resources.memory.Lent(); lent > 0 {
+	if lent := f.resources.Memory.Lent(); lent > 0 {
 		t.Errorf("%d bytes have not been given back", lent)
 	}
 }

@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/brightgate/tutti/internal/redis/budget"
+	"github.com/brightgate/tutti/internal/redis/tunnel"
 )
 
 // endlessClient sends another batch whenever it is read, by way of the run queue, as a socket would.
@@ -84,9 +87,9 @@ func TestAFloodOfBlankRequestsGivesWayToAnotherAddress(t *testing.T) {
 }
 
 func TestAFloodThroughTunnelsGivesWayToAnotherAddress(t *testing.T) {
-	checkServedFloodGivesWay(t, make([]byte, tunnelBuffer), 11, func(f *fixture, socket net.Conn) {
-		through := &tunnel{server: f.Server, budget: &budget{resources: f.resources}}
-		go through.pour(socket, socket)
+	checkServedFloodGivesWay(t, make([]byte, tunnel.BufferBytes), 11, func(f *fixture, socket net.Conn) {
+		through := &tunnel.Tunnel{Budget: &budget.Budget{Shared: f.resources}, Patience: f.Patience}
+		go through.Pour(socket, socket)
 	})
 }
 
@@ -125,7 +128,7 @@ func TestALongTransactionSeldomGoesToTheLedger(t *testing.T) {
 	c.script("MULTI => OK")
 	for range calls {
 		c.script("PING => QUEUED")
-		loans[f.resources.memory.Lent()] = true
+		loans[f.resources.Memory.Lent()] = true
 	}
 	if len(loans) < 2 || len(loans) > calls/50 {
 		t.Errorf("its loan had %d sizes", len(loans))

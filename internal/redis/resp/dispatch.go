@@ -8,6 +8,9 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/feed"
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/describe"
+	"github.com/brightgate/tutti/internal/redis/monitor"
+	"github.com/brightgate/tutti/internal/redis/streams"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -45,6 +48,11 @@ func onGateway(run func(*forwarder, command.Args) *wire.Error) runFunc {
 	return func(c *conn, args command.Args) *wire.Error { return run(c.forwarder, args) }
 }
 
+// onGroups is for the gatewaysOnly commands of package streams.
+func onGroups(run func(*streams.Session, command.Args) *wire.Error) runFunc {
+	return func(c *conn, args command.Args) *wire.Error { return run(&c.forwarder.streams, args) }
+}
+
 // onStream is for streamsOnly commands, which check lets through only if there is a stream.
 func onStream(run func(*stream, command.Args) *wire.Error) runFunc {
 	return func(c *conn, args command.Args) *wire.Error { return run(c.stream, args) }
@@ -69,7 +77,7 @@ const (
 	streamsOnly
 	// lua commands run a script.
 	lua
-	// onFeed commands have a streamKey.
+	// onFeed commands have a Key.
 	onFeed
 )
 
@@ -89,7 +97,7 @@ func (h *handler) slotOf(call *command.Call) (int, *wire.Error) {
 // handlers is filled by init because some of them refer to it.
 var (
 	handlers     = make(map[string]*handler)
-	handlerNames []string
+	described    = make(describe.Commands)
 	watchHandler *handler
 )
 
@@ -121,8 +129,8 @@ func init() {
 	add("command", -1, describeCommands, greetless)
 	add("info", -1, serveInfo, greetless)
 	add("slowlog", -2, serveSlowLog, greetless)
-	add("config", -2, onOutput(config), greetless)
-	add("role", 1, onOutput(replicationRole), greetless)
+	add("config", -2, onOutput(describe.Config), greetless)
+	add("role", 1, onOutput(describe.Role), greetless)
 	add("time", 1, tellTime, greetless)
 	add("cluster", -2, (*conn).cluster, gatewaysOnly)
 	add("scan", -2, onGateway((*forwarder).scan), gatewaysOnly)
@@ -152,12 +160,12 @@ func init() {
 	add("tutti.positions", 1, onStream((*stream).askPositions), nodesOnly|streamsOnly)
 	add("tutti.token", 2, onStream((*stream).setToken), nodesOnly|streamsOnly)
 
-	add("xgroup", -2, onGateway((*forwarder).xgroup), gatewaysOnly|onFeed)
-	add("xreadgroup", -7, onGateway((*forwarder).xreadgroup), gatewaysOnly|onFeed)
-	add("xack", -4, onGateway((*forwarder).xack), gatewaysOnly|onFeed)
-	add("xpending", -3, onGateway((*forwarder).xpending), gatewaysOnly|onFeed)
-	add("xautoclaim", -6, onGateway((*forwarder).xautoclaim), gatewaysOnly|onFeed)
-	add("xclaim", -6, onGateway((*forwarder).xclaim), gatewaysOnly|onFeed)
+	add("xgroup", -2, onGroups((*streams.Session).XGroup), gatewaysOnly|onFeed)
+	add("xreadgroup", -7, onGroups((*streams.Session).XReadGroup), gatewaysOnly|onFeed)
+	add("xack", -4, onGroups((*streams.Session).XAck), gatewaysOnly|onFeed)
+	add("xpending", -3, onGroups((*streams.Session).XPending), gatewaysOnly|onFeed)
+	add("xautoclaim", -6, onGroups((*streams.Session).XAutoClaim), gatewaysOnly|onFeed)
+	add("xclaim", -6, onGroups((*streams.Session).XClaim), gatewaysOnly|onFeed)
 	add(feed.QuestionCommand, 2, onNode((*local).answerQuestion), nodesOnly)
 	add(feed.OrderCommand, 2, onNode((*local).carryOutOrder), nodesOnly)
 
@@ -180,9 +188,10 @@ func init() {
 	}
 	add("tutti.tunnel", 2, onNode((*local).openTunnel), nodesOnly|stateful)
 	add("tutti.tunnelled", 1, onNode((*local).markTunnelled), nodesOnly|public|greetless|stateful)
-	handlerNames = slices.Sorted(maps.Keys(handlers))
-	for _, name := range handlerNames {
-		register(handlers[name])
+	for _, name := range slices.Sorted(maps.Keys(handlers)) {
+		h := handlers[name]
+		register(h)
+		described[name] = &describe.Command{Spec: h.Spec, OnKeys: h.run == nil, Public: h.flags&public != 0, RunsScript: h.flags&lua != 0, OnFeed: h.flags&onFeed != 0}
 	}
 }
 
@@ -207,10 +216,10 @@ func (c *conn) handle(a *lookahead, p *parsed) {
 
 // answer answers or submits one command.
 func (c *conn) answer(args command.Args) {
-	if c.budget.member.Step() {
+	if c.budget.Member.Step() {
 		c.takeTurn(shortLine)
 	}
-	c.kind, c.queued = Other, false
+	c.kind, c.queued = monitor.Other, false
 	if err := c.dispatch(args); err != nil {
 		if err.Verdict() == wire.Passing {
 			c.terms.Break()
@@ -225,7 +234,7 @@ func (c *conn) answer(args command.Args) {
 func (c *conn) dispatch(args command.Args) *wire.Error {
 	h := lookup(args[0])
 	if h == nil || h.flags&lua == 0 {
-		c.keptTurn.release()
+		c.keptTurn.Release()
 	}
 	slot, err := c.check(h, args)
 	c.slot = slot
@@ -296,12 +305,14 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 	return h.slotOf(&c.call)
 }
 
-// clock serves TUTTI.CLOCK. A connection ends with its node's process, so all its readings are of one clock.
-func (l *local) clock(command.Args) *wire.Error {
-	l.conn.out.Int(int64(l.conn.server.Backend.Now()))
-	return nil
-}
-
-func errSubcommand(args command.Args) *wire.Error {
-	return wire.Errorf(wire.Err, "unknown subcommand or wrong number of arguments: Tutti does not support '%.64s %.64s' in this form", args[0], args[1])
+// checkMode returns why a stream, a subscribed connection or an ordinary one may not run a command.
+func (c *conn) checkMode(h *handler) *wire.Error {
+	forStreams := h.flags&streamsOnly != 0
+	switch {
+	case c.stream == nil && forStreams:
+		return errNoStream
+	case c.stream != nil && !forStreams:
+		return errStreaming
+	}
+	return c.subscriptions.check(h, c.resp3)
 }

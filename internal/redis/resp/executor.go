@@ -1,9 +1,7 @@
 package resp
 
 import (
-	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/network/auth"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -64,51 +62,3 @@ type job struct {
 	// cost is the memory that its arguments hold.
 	cost int
 }
-
-// local is the executor of a node. Its methods are beside the commands that they serve.
-type local struct {
-	// likelyReply is what the reply of a request that is about to be submitted held in its trial run,
-	// apart from its own loan.
-	likelyReply int
-	// arrived is a time by which the input in hand had reached this node.
-	arrived mono.Time
-	grouped bool // by TUTTI.GROUP
-	brevity brevity
-	streak  streak
-	warming warming
-	reader
-	submitter
-}
-
-func newLocal(c *conn, id uint64) *local {
-	l := &local{reader: reader{server: c.server}, submitter: submitter{conn: c}}
-	l.tx.Pass = kv.Pass{Connection: uint32(id), Waits: true}
-	return l
-}
-
-func (l *local) noteInput() { l.arrived = l.conn.server.Backend.Now() }
-
-func (l *local) slim() {
-	const usualChanges = 32
-	l.warming.release()
-	l.tx.Begin(kv.Basis{})
-	if cap(l.tx.Changes()) > usualChanges {
-		l.tx = kv.Txn{Pass: l.tx.Pass}
-	}
-}
-
-func (l *local) prepareLogin(user, password string) func() (*auth.Grant, *wire.Error) {
-	l.tx.Pass.Early = false
-	s := l.conn.server
-	return func() (*auth.Grant, *wire.Error) {
-		refusal := refusalOf(s.Backend, user) // first, so that it claims no newer list than the one that judges
-		return s.Authenticate(user, password), refusal
-	}
-}
-
-// logout leaves the connection held to its cluster's name.
-func (l *local) logout() { l.tx.Pass.Early = false }
-
-// A node keeps nothing else for a connection.
-func (*local) cutOff() {}
-func (*local) close()  {}

@@ -173,7 +173,7 @@ func TestTheHeapStaysWithinWhatIsCharged(t *testing.T) {
 				var grown, charged int
 				for deadline := time.Now().Add(10 * stalledAfter); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 					grown = liveHeap() - before
-					charged = s.resources.memory.Lent()
+					charged = s.resources.Memory.Lent()
 					allowed := 2*charged + connections*perConnection
 					if a.name == "new scripts" {
 						allowed += scriptCache
@@ -212,7 +212,7 @@ func TestUnsubscribeKeepsNoUnchargedCopyOfItsArguments(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if uncharged := (liveHeap() - before - s.resources.memory.Lent()) / connections; uncharged > perConnection {
+	if uncharged := (liveHeap() - before - s.resources.Memory.Lent()) / connections; uncharged > perConnection {
 		t.Errorf("each connection holds %d KiB that are not charged", uncharged>>10)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/direct"
 	"github.com/brightgate/tutti/internal/network/tcp"
+	"github.com/brightgate/tutti/internal/redis/budget"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -29,7 +31,7 @@ type inbox struct {
 
 // resize replaces the buffer, if the budget allows.
 func (in *inbox) resize(size int) bool {
-	if !in.conn.budget.cover(&in.inputLoan, size) {
+	if !in.conn.budget.Cover(&in.inputLoan, size) {
 		return false
 	}
 	in.input = append(make([]byte, 0, size), in.input...)
@@ -44,7 +46,7 @@ func (in *inbox) shrink() {
 // slim lets go of what an unusually large request left behind.
 func (in *inbox) slim() {
 	in.parser.Release()
-	in.conn.budget.cover(&in.argsLoan, 0)
+	in.conn.budget.Cover(&in.argsLoan, 0)
 	if cap(in.input) > busyInput && len(in.input) < busyInput {
 		in.resize(busyInput)
 	}
@@ -53,7 +55,7 @@ func (in *inbox) slim() {
 // read waits for more input. It returns an error only if the client is to be dropped.
 func (in *inbox) read() *wire.Error {
 	c := in.conn
-	if c.budget.account.Recalled() && in.giveBack() {
+	if c.budget.Account.Recalled() && in.giveBack() {
 		return nil
 	}
 	c.countReading(in, c.arrived)
@@ -62,9 +64,9 @@ func (in *inbox) read() *wire.Error {
 		size = min(2*size, memberLimits.Bytes+idleInput)
 		var refusal *wire.Error
 		if !in.paceInput(size) {
-			refusal = errNoTime
+			refusal = budget.ErrNoTime
 		} else if !in.resize(size) {
-			refusal = errNoBuffer
+			refusal = budget.ErrNoBuffer
 		}
 		if refusal != nil && full && !c.ending() {
 			in.refuseUnread(refusal)
@@ -78,10 +80,10 @@ func (in *inbox) read() *wire.Error {
 	if c.ending() {
 		return nil
 	}
-	c.budget.member.Stop()
+	c.budget.Member.Stop()
 	n, err := in.receive(in.input[len(in.input):cap(in.input)])
-	c.budget.member.Start()
-	c.budget.member.Charge(perWaking + time.Duration(n)*perInputByte)
+	c.budget.Member.Start()
+	c.budget.Member.Charge(budget.PerWaking + time.Duration(n)*budget.PerInputByte)
 	closed := err == io.EOF
 	if err == nil && len(in.ahead.chunks) == 0 {
 		n, closed = in.readRest(n)
@@ -132,7 +134,7 @@ func (in *inbox) readRest(n int) (_ int, closed bool) {
 		more, closed = direct.ReadRest(c.socket, in.input[before+n:cap(in.input)])
 		n += more
 		size, full := cap(in.input), before+n == cap(in.input)
-		if full && size >= most && !in.streaming && !c.budget.memory.Scarce() {
+		if full && size >= most && !in.streaming && !c.budget.Memory.Scarce() {
 			in.streaming, most = true, min(size+tcp.Unread(c.socket)+busyInput, memberLimits.Bytes) // TLS has buffers of its own.
 		}
 		in.input = in.input[:before+n]
@@ -141,7 +143,7 @@ func (in *inbox) readRest(n int) (_ int, closed bool) {
 			in.streaming = n >= busyInput/2
 			return n, closed
 		}
-		if c.budget.member.Due() {
+		if c.budget.Member.Due() {
 			c.awaitTurn(keepBatch)
 		}
 	}
@@ -168,7 +170,7 @@ func (in *inbox) refuseUnread(err *wire.Error) {
 		c.multi.fail()
 	}
 	c.fail(err)
-	c.answered[Other]++
+	c.answered[monitor.Other]++
 	c.endBatch()
 }
 
@@ -178,9 +180,9 @@ func (in *inbox) refuseUnread(err *wire.Error) {
 func (in *inbox) paceInput(size int) bool {
 	c := in.conn
 	b := &c.budget
-	if size <= busyInput || !b.memory.Scarce() {
+	if size <= busyInput || !b.Memory.Scarce() {
 		return true
 	}
-	cost := priceOf(size/2, 0, perWrittenByte)
-	return b.uploads.TryEnter(b.account, cost) || c.await(b.uploads, cost, func() time.Duration { return inputPatience - c.waited() })
+	cost := budget.PriceOf(size/2, 0, budget.PerWrittenByte)
+	return b.Uploads.TryEnter(b.Account, cost) || c.await(b.Uploads, cost, func() time.Duration { return inputPatience - c.waited() })
 }

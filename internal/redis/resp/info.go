@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/describe"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -36,7 +37,7 @@ func serveInfo(c *conn, args command.Args) *wire.Error {
 		{"Clients", "connected_clients", stats.Connections, "maxclients", s.MaxConnections},
 		{"Persistence", "loading", 0},
 		{"Stats", "total_connections_received", stats.Accepted, "rejected_connections", stats.Rejected,
-			"total_commands_processed", stats.commands(), "total_error_replies", errors, "evicted_keys", 0},
+			"total_commands_processed", stats.TotalCommands(), "total_error_replies", errors, "evicted_keys", 0},
 		{"Replication", "role", "master", "connected_slaves", 0, "master_repl_offset", 0},
 		{"Cluster", "cluster_enabled", clustered},
 	}
@@ -52,7 +53,7 @@ func serveInfo(c *conn, args command.Args) *wire.Error {
 	var texts []string
 	for _, section := range sections {
 		if title := section[0].(string); wanted(title) {
-			texts = append(texts, "# "+title+"\r\n"+fields(section[1:]...))
+			texts = append(texts, "# "+title+"\r\n"+describe.Fields(section[1:]...))
 		}
 	}
 	c.out.Verbatim(strings.Join(texts, "\r\n"))

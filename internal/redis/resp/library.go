@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/describe"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -40,7 +41,7 @@ func (l *signs) noteInfo(attribute, value []byte) {
 // readOnly serves READONLY.
 func (c *conn) readOnly(command.Args) *wire.Error {
 	c.signs.ioredisCluster = c.signs.ioredisCluster || c.signs.ioredis
-	return confirm(c.out, nil)
+	return wire.Confirm(c.out, nil)
 }
 
 // Two cluster clients give wrong answers even at a gateway, so it gives them no map that they can use.
@@ -61,21 +62,25 @@ func (c *conn) writeSlots(host string, port int) *wire.Error {
 		}
 		// Without a map it would try for ever, and its calls would hang. It sends READONLY to a replica before any of those.
 		c.out.Array(1)
-		writeArray(c.out, first, last, func() { writeArray(c.out, "", 0) }, func() { writeArray(c.out, host, port, gatewayID) })
+		wire.WriteArray(c.out, first, last, func() { wire.WriteArray(c.out, "", 0) }, func() { wire.WriteArray(c.out, host, port, describe.GatewayID) })
 		return nil
 	} else if c.signs.silent() {
 		c.adviseOnce(phpredisAdvice)
 		writeHost = func() { c.out.Status(host) }
 	}
 	c.out.Array(1)
-	writeArray(c.out, first, last, func() { writeArray(c.out, writeHost, port, gatewayID) })
+	wire.WriteArray(c.out, first, last, func() { wire.WriteArray(c.out, writeHost, port, describe.GatewayID) })
 	return nil
 }
 
 // cluster serves CLUSTER. A node gets here only for ioredis, and says just enough for its calls to be sent, and refused.
 func (c *conn) cluster(args command.Args) *wire.Error {
 	if !c.server.isNode() {
-		return c.forwarder.describeCluster(args)
+		host, port := c.server.Gateway.Address(c.socket)
+		if len(args) == 2 && wire.Is(args[1], "slots") {
+			return c.writeSlots(host, port)
+		}
+		return describe.Cluster(c.out, args, host, port)
 	}
 	switch at, isTCP := c.socket.LocalAddr().(*net.TCPAddr); {
 	case wire.Is(args[1], "slots") && c.signs.ioredisCluster && isTCP:
@@ -91,4 +96,10 @@ func (c *conn) adviseOnce(advice string) {
 	if _, given := c.server.advised.LoadOrStore(advice, nil); !given {
 		c.server.Log.Warn(advice, "client", c.address)
 	}
+}
+
+// describeCommands serves COMMAND.
+func describeCommands(c *conn, args command.Args) *wire.Error {
+	c.signs.listedCommands = true
+	return described.Serve(c.out, args)
 }

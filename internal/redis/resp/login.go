@@ -8,6 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -130,15 +131,15 @@ func (c *conn) login(user, password string) *wire.Error {
 	wait, cancel := context.WithTimeout(wait, s.Patience)
 	defer cancel()
 	// This is mostly waiting, for other logins or for the cluster.
-	c.budget.member.Stop()
+	c.budget.Member.Stop()
 	if s.AwaitUsers != nil && !auth.IsBuiltIn(user) {
 		if err := s.AwaitUsers(wait); err != nil {
 			check = func() (*auth.Grant, *wire.Error) { return nil, wire.Errorf(wire.TryAgain, "%v", err) }
 		}
 	}
 	grant, err := s.Guesses.AttemptRemotely(wait, c.socket.RemoteAddr().String(), authenticate)
-	c.budget.member.Start()
-	c.budget.member.Charge(perWaking)
+	c.budget.Member.Start()
+	c.budget.Member.Charge(budget.PerWaking)
 	switch {
 	case err != nil:
 		c.drop()
@@ -151,7 +152,7 @@ func (c *conn) login(user, password string) *wire.Error {
 		return refusal
 	}
 	c.chargedAs.User = grant.User
-	c.budget.move(c.chargedAs)
+	c.budget.Move(c.chargedAs)
 	c.identity.assume(user, grant, c.evict)
 	c.setRole(grant.Role)
 	return nil

@@ -7,6 +7,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -105,7 +106,7 @@ func (a *lookahead) dropLast() {
 func (c *conn) keep(a *lookahead, p *parsed, args command.Args) (room bool) {
 	if len(args) > cap(a.args)-len(a.args) {
 		p.resolve(args) // which last until the next Parse
-		c.budget.memory.Owe(c.budget.account, &c.argsLoan, max(argBytes*cap(args)-allowance, 0))
+		c.budget.Memory.Owe(c.budget.Account, &c.argsLoan, max(argBytes*cap(args)-budget.Allowance, 0))
 		return false
 	}
 	a.args = append(a.args, args...)

@@ -16,6 +16,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -23,8 +24,8 @@ import (
 func (f *fixture) makeScarce() {
 	var loan fair.Loan
 	account := f.Ledger.Open(fair.ClientID{}, func(<-chan struct{}) {})
-	f.resources.memory.Cover(account, &loan, int(f.BufferBytes)*3/4)
-	f.t.Cleanup(func() { f.resources.memory.Cover(account, &loan, 0) })
+	f.resources.Memory.Cover(account, &loan, int(f.BufferBytes)*3/4)
+	f.t.Cleanup(func() { f.resources.Memory.Cover(account, &loan, 0) })
 }
 
 // delay makes the next work in a queue wait until the given time has passed.
@@ -38,7 +39,7 @@ func TestARequestThatCannotBeReadInTimeIsRefusedAndTheNextIsServed(t *testing.T)
 	t.Parallel()
 	f := start(t, Config{})
 	f.makeScarce()
-	f.exhaust(f.resources.uploads)
+	f.exhaust(f.resources.Uploads)
 	large := encode("SET", "a", largeValue)
 	watch := repeated("WATCH", strings.Repeat("k", 1000), 100)
 	for _, c := range []struct {
@@ -65,9 +66,9 @@ const testDelay = 500 * time.Millisecond
 
 func TestTimeSpentWaitingOnANodeCountsTowardsTheTimeout(t *testing.T) {
 	t.Parallel()
-	for name, queue := range map[string]func(*resources) *fair.Queue{
-		"to be read":  func(r *resources) *fair.Queue { return r.uploads },
-		"to be taken": func(r *resources) *fair.Queue { return r.store },
+	for name, queue := range map[string]func(*budget.Shared) *fair.Queue{
+		"to be read":  func(r *budget.Shared) *fair.Queue { return r.Uploads },
+		"to be taken": func(r *budget.Shared) *fair.Queue { return r.Store },
 	} {
 		f := start(t, Config{})
 		f.makeScarce()
@@ -138,7 +139,7 @@ func TestTimeSpentWaitingToBeReadCountsTowardsAGatewaysTimeout(t *testing.T) {
 	f.makeScarce()
 	for range 10 {
 		c := f.dial()
-		f.delay(f.resources.uploads, testDelay)
+		f.delay(f.resources.Uploads, testDelay)
 		c.Write(encode("SET", "a", largeValue))
 		if !tooBusy(c.reply()) && time.Duration(age.Load()) > testDelay*3/4 {
 			return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -53,14 +54,14 @@ func (in *inbox) receive(into []byte) (int, error) {
 	if a.taken += n; a.taken == len(first) {
 		a.chunks[0] = nil
 		a.chunks, a.size, a.taken = a.chunks[1:], a.size-cap(first), 0
-		in.conn.budget.cover(&a.loan, a.size)
+		in.conn.budget.Cover(&a.loan, a.size)
 	}
 	return n, nil
 }
 
-func (a *readAhead) release(b *budget) {
+func (a *readAhead) release(b *budget.Budget) {
 	a.chunks, a.size, a.taken = nil, 0, 0
-	b.cover(&a.loan, 0)
+	b.Cover(&a.loan, 0)
 }
 
 // awaitReplies waits for a condition on the replies, and reports whether the client can still be written to.
@@ -93,7 +94,7 @@ func (in *inbox) readAheadUntil(deadline time.Time) bool {
 		return false
 	}
 	n, err := c.socket.Read(room)
-	c.budget.member.Charge(time.Duration(n) * perInputByte)
+	c.budget.Member.Charge(time.Duration(n) * budget.PerInputByte)
 	if a.overrun != nil {
 		if a.overrun.count(room[:n]); a.overrun.bytes > maxDiscarded {
 			c.cutOff()
@@ -102,7 +103,7 @@ func (in *inbox) readAheadUntil(deadline time.Time) bool {
 		*last = (*last)[:len(*last)+n]
 	} else {
 		a.chunks, a.size = a.chunks[:len(a.chunks)-1], a.size-cap(*last)
-		c.budget.cover(&a.loan, a.size)
+		c.budget.Cover(&a.loan, a.size)
 	}
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		a.end = err
@@ -123,7 +124,7 @@ func (in *inbox) roomAhead() []byte {
 		}
 	}
 	size := min(max(a.size, idleInput), longestChunk)
-	if b := &c.budget; a.size+size <= maxAhead && b.memory.Stretch(b.account, &a.loan, max(a.size+size-allowance, 0)) {
+	if b := &c.budget; a.size+size <= maxAhead && b.Memory.Stretch(b.Account, &a.loan, max(a.size+size-budget.Allowance, 0)) {
 		a.chunks, a.size = append(a.chunks, make([]byte, 0, size)), a.size+size
 		return a.chunks[len(a.chunks)-1][:size]
 	}
@@ -136,7 +137,7 @@ func (in *inbox) roomAhead() []byte {
 
 // giveUpAhead keeps only the number of the requests that have been read ahead. The whole ones in the inbox still run.
 func (in *inbox) giveUpAhead() {
-	a, o := &in.ahead, &overrun{room: make([]byte, allowance)}
+	a, o := &in.ahead, &overrun{room: make([]byte, budget.Allowance)}
 	o.parse(in.input)
 	o.unanswered = 0
 	for _, chunk := range a.chunks {
@@ -149,7 +150,7 @@ func (in *inbox) giveUpAhead() {
 
 // refuseOverrun answers the requests that were given up, until the client falls silent.
 func (c *conn) refuseOverrun() {
-	c.counters.dropped.Store(true)
+	c.counters.Dropped.Store(true)
 	for o := c.ahead.overrun; !c.quitting && (o.unanswered > 0 || c.readAheadUntil(time.Now().Add(linger))); {
 		c.beginBatch()
 		for ; o.unanswered > 0 && c.out.Len() < batchOutput; o.unanswered-- {

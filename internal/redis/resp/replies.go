@@ -11,6 +11,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/prefetch"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -24,7 +25,7 @@ const mostCoordination = 32 << 20
 
 // A gateway cannot know how long a reply will be. Beyond shallowBacklog, it sets aside room for the longest that
 // a read may get. Other replies are charged when they come, so that short pipelines need not borrow.
-const shallowBacklog = 2 * allowance
+const shallowBacklog = 2 * budget.Allowance
 
 var outputs = sync.Pool{New: func() any { return new(wire.Output) }}
 
@@ -43,8 +44,8 @@ func freeOutput(out *wire.Output) {
 // socket with mu held.
 type replies struct {
 	conn *conn
-	// sendLater is send, for a courier.
-	sendLater errand
+	// sendLater is send, for a writer.
+	sendLater task
 	// gathers is set if replies that finish close together should wait a moment for each other.
 	gathers bool
 	// anyOrder is set if the connection speaks in frames.
@@ -200,15 +201,15 @@ func (r *replies) finished(s *submitted) {
 	}
 	if s == r.first && !r.sending {
 		r.sending = true
-		r.conn.budget.couriers.start(&r.sendLater)
+		r.conn.server.replyWriters.start(&r.sendLater)
 	}
 }
 
 // oweUpTo has the loan cover a backlog that has outgrown it. It is called with mu held.
 func (r *replies) oweUpTo(most int) {
-	if size := min(r.backlog, most) - allowance; size > int(r.loan) {
+	if size := min(r.backlog, most) - budget.Allowance; size > int(r.loan) {
 		b := &r.conn.budget
-		b.memory.Owe(b.account, &r.loan, size+size/8)
+		b.Memory.Owe(b.Account, &r.loan, size+size/8)
 	}
 }
 
@@ -253,7 +254,7 @@ func (r *replies) post(out *wire.Output) {
 	defer r.mu.Unlock()
 	if r.take(out); r.ready != nil && !r.sending {
 		r.sending = true
-		r.conn.budget.couriers.start(&r.sendLater)
+		r.conn.server.replyWriters.start(&r.sendLater)
 	}
 }
 
@@ -322,15 +323,15 @@ func (r *replies) add(out *wire.Output) {
 func (r *replies) hasRoom() bool {
 	most := maxBacklog + min(r.coordination, mostCoordination)
 	switch {
-	case r.backlog <= allowance:
+	case r.backlog <= budget.Allowance:
 		return true
-	case r.backlog > most || r.conn.budget.account.Recalled():
+	case r.backlog > most || r.conn.budget.Account.Recalled():
 		return false
-	case r.backlog <= allowance+int(r.loan):
+	case r.backlog <= budget.Allowance+int(r.loan):
 		return true
 	}
 	b := &r.conn.budget
-	return b.memory.Stretch(b.account, &r.loan, min(2*r.backlog, most)-allowance)
+	return b.Memory.Stretch(b.Account, &r.loan, min(2*r.backlog, most)-budget.Allowance)
 }
 
 // send writes until nothing more is ready. It is called with mu held and sending set.
@@ -367,12 +368,12 @@ func (r *replies) send() {
 			stalled.Stop()
 		}
 		freeOutput(out)
-		r.conn.budget.cover(&borrowed, 0)
+		r.conn.budget.Cover(&borrowed, 0)
 
 		r.mu.Lock()
 		r.broken = broken
-		if r.backlog -= cost; r.backlog <= allowance {
-			r.conn.budget.cover(&r.loan, 0)
+		if r.backlog -= cost; r.backlog <= budget.Allowance {
+			r.conn.budget.Cover(&r.loan, 0)
 		}
 		r.drained.Broadcast()
 	}
@@ -415,7 +416,7 @@ func (r *replies) allowTime(now time.Time) {
 		r.deadlineSet = now
 		r.conn.socket.SetWriteDeadline(now.Add(patience))
 	}
-	if r.conn.budget.evicted() {
+	if r.conn.budget.Evicted() {
 		r.conn.socket.SetWriteDeadline(now.Add(linger))
 	}
 }
@@ -429,7 +430,7 @@ func (r *replies) Write(b []byte) (int, error) {
 	}
 	if err != nil {
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			c.counters.dropped.Store(true)
+			c.counters.Dropped.Store(true)
 		}
 		c.executor.cutOff()
 		c.socket.Close()

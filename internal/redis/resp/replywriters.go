@@ -6,18 +6,18 @@ import "sync"
 // a goroutine for each would have to be made, grow its stack and be scheduled. So a few take them in turn.
 type replyWriters struct {
 	mu          sync.Mutex
-	first, last *errand
-	// spare is set while a courier has yet to look at the line. An errand may block, so that holds whenever any is in line.
+	first, last *task
+	// spare is set while a writer has yet to look at the line. A task may block, so that holds whenever any is in line.
 	spare bool
 }
 
-type errand struct {
+type task struct {
 	do   func()
-	next *errand
+	next *task
 }
 
-// start is like "go e.do()". The errand must not be in line already.
-func (c *replyWriters) start(e *errand) {
+// start is like "go e.do()". The task must not be in line already.
+func (c *replyWriters) start(e *task) {
 	c.mu.Lock()
 	if c.first == nil {
 		c.first = e
@@ -28,7 +28,7 @@ func (c *replyWriters) start(e *errand) {
 	c.unlock()
 }
 
-// unlock also starts a spare courier, if one is needed.
+// unlock also starts a spare writer, if one is needed.
 func (c *replyWriters) unlock() {
 	needed := c.first != nil && !c.spare
 	if c.spare = c.spare || needed; c.first == nil {

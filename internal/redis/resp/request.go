@@ -2,16 +2,15 @@ package resp
 
 import (
 	"cmp"
-	"slices"
+	"strconv"
 
 	"github.com/brightgate/tutti/internal/base/fair"
-	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/meta"
-	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -22,7 +21,7 @@ type operation struct {
 	out    *wire.Output
 	start  wire.Mark
 	// A large reply borrows from the budget. Whoever sends it pays the loan back.
-	budget *budget
+	budget *budget.Budget
 	loan   *fair.Loan
 	terms  terms
 	toll   toll
@@ -81,8 +80,8 @@ func (o *operation) exec(tx *kv.Txn) bool {
 		if o.terms.shared {
 			o.terms.Break()
 		}
-	case !o.budget.cover(o.loan, weight):
-		o.err = errNoBuffer
+	case !o.budget.Cover(o.loan, weight):
+		o.err = budget.ErrNoBuffer
 		o.terms.Break()
 	default:
 		return true
@@ -91,16 +90,16 @@ func (o *operation) exec(tx *kv.Txn) bool {
 	return false
 }
 
-func (o *operation) kind() Kind {
+func (o *operation) kind() monitor.Kind {
 	switch {
 	case o.err != nil:
-		return Other
+		return monitor.Other
 	case !o.writes:
-		return Read
+		return monitor.Read
 	case o.changed:
-		return Write
+		return monitor.Write
 	}
-	return Refusal
+	return monitor.Refusal
 }
 
 // setOperation makes a body the operation in hand.
@@ -120,64 +119,6 @@ func (c *conn) runKeyless(body command.Body, writes bool) *wire.Error {
 	return c.op.err
 }
 
-// try runs a body on the spot, which works for all that neither changes nor awaits anything. Whether or
-// not it does, the body has then been paid for, unless the connection is one that must not wait.
-func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *wire.Error) {
-	c := l.conn
-	if slot == command.NoSlot {
-		return true, c.runKeyless(body, writes)
-	}
-	if writes && (c.server.plenty.hintFor(body).ExpectsSuccess() || l.streak.sparesTrial(body)) {
-		return false, nil
-	}
-	if call, isCall := body.(*command.Call); isCall && call.Spec.NeedsItsLeader() {
-		return false, nil
-	}
-	c.setOperation(body, writes)
-	c.op.toll = tollFor(body, &c.call)
-	// It must not overtake a request for the same keys, so then it is run only to learn its cost.
-	behind := slices.ContainsFunc(l.unsent, func(s *submitted) bool { return s.Slot == slot })
-	if call, isCall := body.(*command.Call); writes && isCall && call.Spec.IsStep() {
-		if isSmall(call) && !(*command.Estimate)(call).IsNeeded() {
-			return false, nil
-		}
-		behind, c.op.body = true, (*command.Estimate)(call) // Nearly every step has something to write.
-	}
-	if behind {
-		if c.terms.shared || isPlainWrite(body) {
-			return false, nil
-		}
-		c.op.terms = terms{}
-	}
-	l.tx.MayPass = c.frames != nil && !c.terms.Follows() || c.outstanding.near(slot).Load() == 0
-	done = l.read(slot)
-	if c.op.toll.short() && !c.terms.shared {
-		done, err = l.tryPaying(slot)
-		if err != nil {
-			return true, err
-		}
-	}
-	if !done || behind {
-		l.streak.note(writes && !done)
-		copied, shared := c.out.Since(c.op.start)
-		l.likelyReply = max(copied+shared-int(c.replyLoan), 0)
-		c.out.Rewind(c.op.start)
-		c.budget.cover(&c.replyLoan, 0)
-		return false, nil
-	}
-	c.kind = c.op.kind()
-	return true, c.op.err
-}
-
-// read runs the operation in hand, and reports whether that settled it.
-func (l *local) read(slot int) bool {
-	c := l.conn
-	l.tx.Hints, l.tx.Pass.OnlyReads = c.parsed.hints, c.role < auth.Write
-	done := c.server.Backend.Read(slot, &l.tx, &c.op)
-	l.tx.Hints = nil // Their keys lie in the input buffer.
-	return done
-}
-
 // runCall answers or submits the command in hand.
 func (c *conn) runCall(slot int) *wire.Error {
 	x, writes := c.executor, c.call.Spec.Writes
@@ -194,41 +135,6 @@ func (c *conn) runCall(slot int) *wire.Error {
 		x.submit(job{slot: slot, body: &c.call, writes: writes, cost: c.call.Cost()})
 	}
 	return err
-}
-
-func (l *local) submit(j job) {
-	_, room := l.lineUp(j)
-	if !room {
-		l.conn.breakBatch()
-	} else if fillsBatch(len(l.unsent), l.unsentCost) {
-		l.submitUnsent()
-	}
-}
-
-// lineUp is the part of submit that never waits. It reports whether there is room for more requests.
-func (l *local) lineUp(j job) (s *submitted, room bool) {
-	c := l.conn
-	s = l.warming.take(len(l.unsent) > 0)
-	s.fill(c, j)
-	s.Pass = l.tx.Pass
-	s.Pass.Waits, s.Pass.OnlyReads = c.terms.waits, c.role < auth.Write
-	identify(&s.Pass, c.chargedAs)
-	s.op.plenty = c.server.plenty.hintFor(j.body)
-	s.cost += l.likelyReply
-	l.likelyReply = 0
-	call, isCall := j.body.(*command.Call)
-	if isCall {
-		// The arguments lie in the input buffer, which is about to be used again.
-		s.arguments = s.call.CopyFrom(call, s.arguments)
-		s.op.body = &s.call
-		s.Hints = table.AppendMovedHints(s.Hints, c.parsed.hints, call.Args, s.call.Args)
-	}
-	if c.terms.shared {
-		s.op.toll = tollFor(j.body, &c.call)
-	}
-	l.unsentCost += s.cost
-	l.unsent = append(l.unsent, s)
-	return s, c.keepPlace(s)
 }
 
 // keepPlace gives s the next place among the replies, and reports whether there is room for more requests.
@@ -253,11 +159,18 @@ var failures = [...]*wire.Error{
 	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be"),
 }
 
-func (s *Server) redirect(state *meta.State, slot int, leader quorum.NodeID) *wire.Error {
-	node := state.Node(leader)
-	if node == nil || leader == s.Backend.Self() {
-		return failures[kv.Electing]
+func (c *conn) writeScan(cursor uint64, keys [][]byte) *wire.Error {
+	out, start := c.out, c.out.Mark()
+	out.Array(2)
+	out.Text(strconv.FormatUint(cursor, 10))
+	out.Array(len(keys))
+	for _, key := range keys {
+		out.Value(key)
 	}
-	host, port := hostPort(node.ClientAddr)
-	return wire.Errorf(wire.Moved, "%d %s:%d", slot, host, port)
+	copied, shared := out.Since(start)
+	if !c.budget.Cover(&c.replyLoan, copied+shared) {
+		out.Rewind(start)
+		return budget.ErrNoBuffer
+	}
+	return nil
 }

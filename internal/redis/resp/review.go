@@ -3,6 +3,7 @@ package resp
 import (
 	"time"
 
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -92,7 +93,7 @@ func (c *conn) recall(repaid <-chan struct{}) {
 		}
 		paced, borrowing := c.replies.pacedByCluster()
 		// A pipeline's input cannot be given back before all of it has been run.
-		repaying := borrowing || c.budget.account.Owes() <= busyInput
+		repaying := borrowing || c.budget.Account.Owes() <= busyInput
 		if paced && repaying {
 			continue
 		}
@@ -110,8 +111,8 @@ func (in *inbox) giveBack() (refused bool) {
 	if c.multi != nil && c.multi.loan > 0 {
 		c.multi.expire()
 	}
-	if in.inputLoan > 0 && len(in.input) >= allowance {
-		in.refuseUnread(errNoBuffer)
+	if in.inputLoan > 0 && len(in.input) >= budget.Allowance {
+		in.refuseUnread(budget.ErrNoBuffer)
 		return true
 	}
 	if in.inputLoan > 0 {

@@ -10,8 +10,10 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/script"
+	"github.com/brightgate/tutti/internal/redis/turns"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -32,7 +34,7 @@ const (
 	// A request is long once it has had shortSlices. It must then find a place within placePatience of its start,
 	// which leaves it time to finish.
 	shortSlices, placePatience = 5, costlyPatience * 2 / 3
-	// commonPlaceFor is how long a script keeps its place in longRuns. It then goes on without, so that greedy
+	// commonPlaceFor is how long a script keeps its place in LongRuns. It then goes on without, so that greedy
 	// clients, whose scripts wait behind their other work, cannot keep anybody from a place until it is too late.
 	commonPlaceFor = 250 * time.Millisecond
 
@@ -67,11 +69,11 @@ type scripted struct {
 	waitedBefore time.Duration
 	sentBefore   time.Time
 
-	meter meter
+	meter budget.Meter
 	// slices counts the calls of pause, and hasPlace is set while it has one among the long scripts.
 	slices   int
 	hasPlace bool
-	// commonPlace is nil until it has had a place in longRuns too, and gives that back when it fires.
+	// commonPlace is nil until it has had a place in LongRuns too, and gives that back when it fires.
 	commonPlace *time.Timer
 	// loan covers compiledBytes, and the run under way.
 	loan          fair.Loan
@@ -83,7 +85,7 @@ type scripted struct {
 	paidToStore time.Duration
 
 	// turnstile is nil unless the request may write.
-	turnstile *turnstile
+	turnstile *turns.Turnstile
 	hasTurn   bool
 	turnSince time.Duration
 	// attempt is the run under way, or else the last.
@@ -102,18 +104,18 @@ type program struct {
 }
 
 func newScripted(c *conn, slot int, writes bool, t *transaction) *scripted {
-	s := &scripted{conn: c, slot: slot, writes: writes, transaction: t, began: c.budget.ledger.Now(), meter: newScriptMeter(&c.budget)}
+	s := &scripted{conn: c, slot: slot, writes: writes, transaction: t, began: c.budget.Ledger.Now(), meter: budget.NewScriptMeter(&c.budget)}
 	s.sentBefore, s.waitedBefore = c.replies.lastSent(), c.waited()
 	return s
 }
 
-func (s *Server) turnstileOf(at int) *turnstile {
-	return s.turnstiles.of(slot.Ensemble(at, s.Backend.Meta().Cluster.Ensembles))
+func (s *Server) turnstileOf(at int) *turns.Turnstile {
+	return s.turnstiles.Of(slot.Ensemble(at, s.Backend.Meta().Cluster.Ensembles))
 }
 
 // deniesRun reports whether an error is for want of time or memory, and so ends the whole request.
 func deniesRun(err *wire.Error) bool {
-	return err == errNoTime || err == errNoBuffer || err == errCostly
+	return err == budget.ErrNoTime || err == budget.ErrNoBuffer || err == errCostly
 }
 
 func (l *local) tryScripts(slot int, writes bool, t *transaction) (done bool, err *wire.Error) {
@@ -131,7 +133,7 @@ func (l *local) tryScripts(slot int, writes bool, t *transaction) (done bool, er
 	}
 	err = s.serve()
 	if c.terms.shared {
-		l.brevity.charge(s.began, s.meter.used())
+		l.brevity.charge(s.began, s.meter.Used())
 	}
 	return true, err
 }
@@ -146,12 +148,12 @@ func (s *scripted) serve() *wire.Error {
 		if sha != "" && sha == c.cutShort {
 			s.slices = shortSlices + 1 // A crowd's first slices alone could take all the time.
 		}
-		if s.turnstile != c.keptTurn.turnstile {
-			c.keptTurn.release()
+		if s.turnstile != c.keptTurn.Turnstile {
+			c.keptTurn.Release()
 		}
 		room, err = s.runUntilAccepted()
 		c.cutShort = ""
-		if err == errNoTime && s.slices > 0 {
+		if err == budget.ErrNoTime && s.slices > 0 {
 			c.cutShort = sha
 		}
 	}
@@ -173,15 +175,15 @@ func (s *scripted) firstSHA() string {
 
 func (s *scripted) end() {
 	c := s.conn
-	c.keptTurn.release()
-	if s.hasTurn && c.budget.ledger.Now()-s.turnSince < script.Slice {
-		s.turnstile.openGate()
-		s.hasTurn, c.keptTurn = false, keptTurn{s.turnstile, c.budget.account, s.turnSince}
+	c.keptTurn.Release()
+	if s.hasTurn && c.budget.Ledger.Now()-s.turnSince < script.Slice {
+		s.turnstile.OpenGate()
+		s.hasTurn, c.keptTurn = false, turns.Kept{Turnstile: s.turnstile, Account: c.budget.Account, Since: s.turnSince}
 	}
 	s.endTurn()
-	s.meter.settle()
-	s.conn.budget.cover(&s.loan, 0)
-	s.conn.budget.cover(&s.copies.loan, 0)
+	s.meter.Settle()
+	s.conn.budget.Cover(&s.loan, 0)
+	s.conn.budget.Cover(&s.copies.loan, 0)
 	s.leavePlace()
 }
 
@@ -192,35 +194,33 @@ func (s *scripted) takePlace() *wire.Error {
 		return nil
 	}
 	b := &s.conn.budget
-	if err := s.payWithin(placePatience, b.longScripts(), turnCost); err != nil {
+	if err := s.payWithin(placePatience, b.LongScripts(), budget.TurnCost); err != nil {
 		return err
 	}
 	s.hasPlace = true
 	if s.commonPlace != nil {
 		return nil
 	}
-	if err := s.payWithin(placePatience, b.longRuns, turnCost); err != nil {
+	if err := s.payWithin(placePatience, b.LongRuns, budget.TurnCost); err != nil {
 		return err
 	}
-	s.commonPlace = time.AfterFunc(commonPlaceFor, b.leaveLongRuns)
+	s.commonPlace = time.AfterFunc(commonPlaceFor, b.LeaveLongRuns)
 	return nil
 }
 
-func (b *budget) leaveLongRuns() { b.longRuns.Leave(b.account, turnCost, turnCost) }
-
 func (s *scripted) leavePlace() {
 	if s.commonPlace != nil && s.commonPlace.Stop() {
-		s.conn.budget.leaveLongRuns()
+		s.conn.budget.LeaveLongRuns()
 	}
 	s.commonPlace = nil
 	if s.hasPlace {
 		s.hasPlace = false
-		s.conn.budget.longScripts().Leave(s.conn.budget.account, turnCost, turnCost)
+		s.conn.budget.LongScripts().Leave(s.conn.budget.Account, budget.TurnCost, budget.TurnCost)
 	}
 }
 
 func (s *scripted) elapsed() time.Duration {
-	own := s.conn.budget.ledger.Now() - s.began
+	own := s.conn.budget.Ledger.Now() - s.began
 	if s.waitedBefore > 0 && s.conn.replies.lastSent().Equal(s.sentBefore) {
 		return own + s.waitedBefore
 	}
@@ -235,7 +235,7 @@ func (s *scripted) pay(q *fair.Queue, cost time.Duration) *wire.Error {
 func (s *scripted) payWithin(patience time.Duration, q *fair.Queue, cost time.Duration) *wire.Error {
 	b := &s.conn.budget
 	shared := s.conn.terms.shared
-	if cost <= 0 || (!shared || cost == turnCost) && q.TryEnter(b.account, cost) {
+	if cost <= 0 || (!shared || cost == budget.TurnCost) && q.TryEnter(b.Account, cost) {
 		return nil
 	} else if shared {
 		return errCostly
@@ -248,7 +248,7 @@ func (s *scripted) payWithin(patience time.Duration, q *fair.Queue, cost time.Du
 		s.conn.breakBatch()
 	}
 	if !s.conn.await(q, cost, func() time.Duration { return patience - s.elapsed() }) {
-		return errNoTime
+		return budget.ErrNoTime
 	}
 	return nil
 }
@@ -262,49 +262,49 @@ func (s *scripted) pause() *wire.Error {
 	if a := s.attempt; a != nil {
 		allocated = a.session.Allocated()
 		onlyReads := s.spoiled == 0 && len(a.draft.Changes()) == 0
-		if onlyReads && b.ledger.Now()-s.turnSince > readingTurn {
+		if onlyReads && b.Ledger.Now()-s.turnSince > readingTurn {
 			s.endTurn()
 		}
 	}
-	if !b.cover(&s.loan, s.compiledBytes+allocated) || b.evicted() {
-		return errNoBuffer
+	if !b.Cover(&s.loan, s.compiledBytes+allocated) || b.Evicted() {
+		return budget.ErrNoBuffer
 	}
 	if s.elapsed() > costlyPatience {
-		return errNoTime
+		return budget.ErrNoTime
 	}
-	s.meter.credit -= priceOf(allocated, s.garbage, perGarbageByte)
+	s.meter.Credit -= budget.PriceOf(allocated, s.garbage, perGarbageByte)
 	s.garbage = allocated
-	s.meter.suspend()
+	s.meter.Suspend()
 	s.conn.executor.releaseHeldBack()
 	runtime.Gosched()
 	s.slices++
 	if err := s.takePlace(); err != nil {
 		return err
 	}
-	return s.meter.nextSlice(s.pay)
+	return s.meter.NextSlice(s.pay)
 }
 
 func (s *scripted) takeTurn() *wire.Error {
 	if s.hasTurn {
 		return nil
 	}
-	if kept := &s.conn.keptTurn; kept.turnstile == s.turnstile {
-		s.hasTurn, s.turnSince, *kept = true, kept.since, keptTurn{}
+	if kept := &s.conn.keptTurn; kept.Turnstile == s.turnstile {
+		s.hasTurn, s.turnSince, *kept = true, kept.Since, turns.Kept{}
 		return nil
 	}
-	if err := s.pay(s.turnstile.turn, turnCost); err != nil {
+	if err := s.pay(s.turnstile.Turn, budget.TurnCost); err != nil {
 		return err
 	}
 	s.hasTurn = true
-	s.turnSince = s.conn.budget.ledger.Now()
+	s.turnSince = s.conn.budget.Ledger.Now()
 	return nil
 }
 
 func (s *scripted) endTurn() {
 	if s.hasTurn {
 		s.hasTurn = false
-		s.turnstile.openGate()
-		s.turnstile.turn.Leave(s.conn.budget.account, turnCost, turnCost)
+		s.turnstile.OpenGate()
+		s.turnstile.Turn.Leave(s.conn.budget.Account, budget.TurnCost, budget.TurnCost)
 	}
 }
 
@@ -355,7 +355,7 @@ func (s *scripted) findProgram(call *command.Call) (p program) {
 
 func (s *scripted) compile(source []byte) (*script.Script, *wire.Error) {
 	size := min(len(source), script.MaxSource)
-	if err := s.meter.prepay(priceOf(size, 0, perCompiledByte), s.pay); err != nil {
+	if err := s.meter.Prepay(budget.PriceOf(size, 0, perCompiledByte), s.pay); err != nil {
 		return nil, err
 	}
 	s.compiledBytes += compiledGrowth * size
@@ -411,14 +411,14 @@ func (s *scripted) runUntilAccepted() (room bool, err *wire.Error) {
 // freeze takes the copy for the next run.
 func (s *scripted) freeze() *wire.Error {
 	c := s.conn
-	if err := s.pay(c.budget.store, freezePrice); err != nil {
+	if err := s.pay(c.budget.Store, freezePrice); err != nil {
 		return err
 	}
 	var frozen kv.Basis
 	err := s.node.readNow(s.slot, func(tx *kv.Txn) { frozen = tx.Freeze() })
 	if err == nil {
 		s.frozen = &frozen
-		c.budget.store.Adjust(c.budget.account, time.Duration(frozen.Keys.Bytes()/frozenBytesPerNanosecond))
+		c.budget.Store.Adjust(c.budget.Account, time.Duration(frozen.Keys.Bytes()/frozenBytesPerNanosecond))
 	}
 	return err
 }
@@ -436,7 +436,7 @@ func (s *scripted) begin() *wire.Error {
 	if err := s.takePlace(); err != nil {
 		return err
 	}
-	if err := s.meter.prepay(ahead, s.pay); err != nil {
+	if err := s.meter.Prepay(ahead, s.pay); err != nil {
 		return err
 	}
 	if s.turnstile == nil || s.frozen != nil {
@@ -444,7 +444,7 @@ func (s *scripted) begin() *wire.Error {
 	}
 	err := s.takeTurn()
 	if err == nil && gated {
-		s.turnstile.closeGate()
+		s.turnstile.CloseGate()
 	}
 	return err
 }
@@ -487,37 +487,37 @@ func (s *scripted) run() *wire.Error {
 		}
 		a.draft.Borrow = func(bytes int) bool { return s.copies.cover(&c.budget, bytes) }
 	}
-	usedBefore := s.meter.used()
-	s.meter.resume()
+	usedBefore := s.meter.Used()
+	s.meter.Resume()
 	if s.transaction == nil {
 		a.err = s.programs[0].run(&a.session, &c.call, &a.reply)
 	} else {
 		a.err = s.runQueued(&a.session, &a.reply)
 	}
-	s.meter.suspend()
+	s.meter.Suspend()
 	s.leavePlace()
-	s.lastRun = s.meter.used() - usedBefore
+	s.lastRun = s.meter.Used() - usedBefore
 	if s.copies.refused {
-		return errNoBuffer
+		return budget.ErrNoBuffer
 	}
 	if deniesRun(a.err) {
 		return a.err
 	}
 	a.ran = true
 	keys, bytes := a.draft.Size()
-	a.cost = bytes + keys*keyCost + min(a.reply.Len(), allowance) // A longer reply has a loan of its own.
-	price := priceOfArgs(keys) + priceOfRead(a.reply.Len())
+	a.cost = bytes + keys*keyCost + min(a.reply.Len(), budget.Allowance) // A longer reply has a loan of its own.
+	price := budget.PriceOfArgs(keys) + budget.PriceOfRead(a.reply.Len())
 	if len(a.draft.Changes()) > 0 {
-		price += priceOfWrite(len(a.draft.Changes()), bytes)
+		price += budget.PriceOfWrite(len(a.draft.Changes()), bytes)
 	}
 	if s.transaction != nil {
 		a.cost += s.transaction.cost // The draft's keys are parts of it.
 	}
 	// What the last slice allocated is kept while this waits.
-	if !c.budget.cover(&s.loan, max(int(s.loan)+allowance, s.compiledBytes+bytes+a.reply.Len())) {
-		return errNoBuffer
+	if !c.budget.Cover(&s.loan, max(int(s.loan)+budget.Allowance, s.compiledBytes+bytes+a.reply.Len())) {
+		return budget.ErrNoBuffer
 	}
-	err := s.pay(c.budget.store, price-s.paidToStore)
+	err := s.pay(c.budget.Store, price-s.paidToStore)
 	s.paidToStore = max(s.paidToStore, price)
 	return err
 }
@@ -528,8 +528,8 @@ type copyLoan struct {
 	refused bool
 }
 
-func (l *copyLoan) cover(b *budget, bytes int) bool {
-	l.refused = l.refused || !b.cover(&l.loan, bytes)
+func (l *copyLoan) cover(b *budget.Budget, bytes int) bool {
+	l.refused = l.refused || !b.Cover(&l.loan, bytes)
 	return !l.refused
 }
 
@@ -599,7 +599,7 @@ func (s *scripted) submit(a *attempt) (room bool) {
 	l := s.node
 	if s.turnstile != nil && !s.hasTurn && len(a.draft.Changes()) > 0 {
 		l.releaseHeldBack()
-		s.turnstile.awaitGate()
+		s.turnstile.AwaitGate()
 	}
 	a.decided = make(chan struct{})
 	// The attempt may be in line for long, and through these it would keep all the programs alive.
@@ -680,10 +680,18 @@ func (a *attempt) Exec(tx *kv.Txn, out *wire.Output) *wire.Error {
 	switch {
 	case a.err != nil:
 		return a.err
-	case a.reply.Len() > allowance:
+	case a.reply.Len() > budget.Allowance:
 		out.Share(&a.reply)
 	default:
 		out.Append(&a.reply)
+	}
+	return nil
+}
+
+// ownGate returns the channel of the gate that the script has closed, or nil.
+func (s *scripted) ownGate() <-chan struct{} {
+	if s.hasTurn {
+		return s.turnstile.Opened()
 	}
 	return nil
 }

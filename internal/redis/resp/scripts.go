@@ -3,11 +3,12 @@ package resp
 import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/describe"
 	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// This file has the commands for scripts. scripted.go runs them, and turns.go keeps them apart.
+// This file has the commands for scripts. scripted.go runs them, and package turns keeps them apart.
 
 var errNoScript = wire.Errorf(wire.NoScript, "No matching script. Please use EVAL.")
 
@@ -102,8 +103,8 @@ func (c *conn) script(args command.Args) *wire.Error {
 			return err
 		}
 		c.out.Text(compiled.SHA)
-	case sub == "exists" && len(rest) > maxDescribed:
-		return errManyNames
+	case sub == "exists" && len(rest) > describe.MaxNames:
+		return describe.ErrManyNames
 	case sub == "exists" && len(rest) > 0:
 		c.out.Array(len(rest))
 		for _, sha := range rest {
@@ -111,11 +112,11 @@ func (c *conn) script(args command.Args) *wire.Error {
 		}
 	case sub == "flush" && len(rest) <= 1:
 		err := flushScripts(&c.server.scripts, rest, c.role >= auth.Write)
-		return confirm(c.out, err)
+		return wire.Confirm(c.out, err)
 	case sub == "kill" && len(rest) == 0:
 		return wire.Errorf(wire.Custom, "NOTBUSY No scripts in execution right now.")
 	default:
-		return errSubcommand(args)
+		return command.ErrSubcommand(args)
 	}
 	return nil
 }

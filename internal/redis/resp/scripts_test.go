@@ -17,6 +17,7 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -148,14 +149,14 @@ func TestAScriptIsNotRunIfItsDeadlinePassesWhileItWaits(t *testing.T) {
 		f.Server = NewServer(Config{Backend: f.node})
 		defer f.Shutdown(t.Context())
 		f.node.afterRead = func() { t.Error("the script has read a key") }
-		turn, rival := f.turnstileOf(slot.Of("a")).turn, f.Ledger.Open(fair.ClientID{}, nil)
-		turn.TryEnter(rival, turnCost)
+		turn, rival := f.turnstileOf(slot.Of("a")).Turn, f.Ledger.Open(fair.ClientID{}, nil)
+		turn.TryEnter(rival, budget.TurnCost)
 		client := f.dialFrom(1).frames()
 		defer client.Close()
 		id := client.start(by(2000), "EVAL return(1) 1 a")
 		time.Sleep(costlyPatience / 2)
 		f.node.passed.Store(1000)
-		turn.Leave(rival, turnCost, turnCost)
+		turn.Leave(rival, budget.TurnCost, budget.TurnCost)
 		client.expectFrom(id, "late TRYAGAIN the request could not start...")
 	})
 }
@@ -173,7 +174,7 @@ func TestAScriptsReplyBorrowsFromTheBudget(t *testing.T) {
 // Above, the running script is refused first. Its reply outlives it, and so needs a loan of its own.
 func TestAScriptsReplyHasALoanOfItsOwn(t *testing.T) {
 	f := start(t, Config{BufferBytes: 100 << 10})
-	b := budget{resources: f.resources, account: f.Ledger.Open(fair.ClientID{}, nil)}
+	b := budget.Budget{Shared: f.resources, Account: f.Ledger.Open(fair.ClientID{}, nil)}
 	for length, fits := range map[int]bool{500_000: false, 50_000: true} {
 		a := &attempt{unchecked: true}
 		a.reply.Value(make([]byte, length))
@@ -181,7 +182,7 @@ func TestAScriptsReplyHasALoanOfItsOwn(t *testing.T) {
 		if op.exec(nil) != fits || fits != (*op.loan > 0) {
 			t.Errorf("a reply of %d bytes has borrowed %d, with the error %v", length, *op.loan, op.err)
 		}
-		b.cover(op.loan, 0)
+		b.Cover(op.loan, 0)
 	}
 }
 
@@ -189,8 +190,8 @@ func TestAScriptsReplyHasALoanOfItsOwn(t *testing.T) {
 func TestAClosedGateHoldsUpNoSharedConnection(t *testing.T) {
 	f := start(t, Config{})
 	turnstile := f.turnstileOf(slot.Of("a"))
-	turnstile.closeGate()
-	defer turnstile.openGate()
+	turnstile.CloseGate()
+	defer turnstile.OpenGate()
 	f.dial().frames().run(relayed, `
 		SET a 1, SET a 2 => unavailable TRYAGAIN the node is overloaded, unavailable TRYAGAIN the node is overloaded
 		SET b 1 => changed OK
@@ -202,8 +203,8 @@ func TestOnlyAFewLongScriptsRunAtATime(t *testing.T) {
 	f := start(t, Config{})
 	c := f.dial()
 	other := f.Ledger.Open(fair.ClientID{Address: auth.Source(c.LocalAddr().String())}, nil)
-	places := (&budget{account: other}).longScripts()
-	for places.TryEnter(other, turnCost) {
+	places := (&budget.Budget{Account: other}).LongScripts()
+	for places.TryEnter(other, budget.TurnCost) {
 	}
 	// A transaction pauses after so many calls, however fast the machine is.
 	long := func() string {
@@ -226,7 +227,7 @@ func TestOnlyAFewLongScriptsRunAtATime(t *testing.T) {
 	f.await("another client's long request is served", func() bool { return strings.HasPrefix(long(), "[1 PONG") })
 
 	c = own
-	places.Leave(other, turnCost, turnCost)
+	places.Leave(other, budget.TurnCost, budget.TurnCost)
 	for range 2 {
 		f.await("the one free place is enough", func() bool { return strings.HasPrefix(long(), "[1 PONG") })
 	}
@@ -305,7 +306,7 @@ func TestAFewClientsCannotKeepEveryPlaceForLongScripts(t *testing.T) {
 			c.do(twentySlices("stuck")...)
 		}
 		time.Sleep(costlyPatience / 10)
-		if f.resources.longRuns.TryEnter(f.Ledger.Open(fair.ClientID{}, nil), turnCost) {
+		if f.resources.LongRuns.TryEnter(f.Ledger.Open(fair.ClientID{}, nil), budget.TurnCost) {
 			t.Fatal("they have not taken every place")
 		}
 		polite := f.dialFrom(99)

@@ -4,7 +4,9 @@
 // that need no waiting, submits the rest, and sends the replies in one write. When a submitted
 // request finishes, a short-lived goroutine sends its reply and those that waited behind it.
 // Commands run on this node, or are forwarded by a gateway: the connection leaves that to its executor.
-// Whatever goes beyond an ordinary request, in memory or time, is charged to its client (budget.go).
+// Whatever goes beyond an ordinary request, in memory or time, is charged to its client (package budget).
+//
+// The files named node… are used only by a node, and those named gateway… only by a gateway.
 package resp
 
 import (
@@ -27,7 +29,10 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
+	"github.com/brightgate/tutti/internal/redis/budget"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 	"github.com/brightgate/tutti/internal/redis/script"
+	"github.com/brightgate/tutti/internal/redis/turns"
 )
 
 // Backend is the node behind the server.
@@ -93,14 +98,17 @@ type Server struct {
 	Sockets *tcp.LocalSockets
 
 	insight
-	started    time.Time
-	resources  *resources
-	lobby      *admit.Lobby
-	scripts    script.Cache
-	turnstiles turnstiles
-	plenty     plenty
-	latestMap  atomic.Pointer[routeMap]
-	closing    atomic.Bool
+	started time.Time
+	// crowd is for all writes on a node.
+	crowd        crowd
+	replyWriters replyWriters
+	resources    *budget.Shared
+	lobby        *admit.Lobby
+	scripts      script.Cache
+	turnstiles   turns.Turnstiles
+	plenty       plenty
+	latestMap    atomic.Pointer[routeMap]
+	closing      atomic.Bool
 	// advised has the advice to operators that has been logged.
 	advised    sync.Map
 	running    sync.WaitGroup
@@ -112,7 +120,7 @@ type Server struct {
 	mu        sync.Mutex
 	listeners []net.Listener
 	places
-	past Stats // of everything but the open connections
+	past monitor.Stats // of everything but the open connections
 }
 
 // NewServer returns a server that is ready to Serve.
@@ -133,9 +141,9 @@ func NewServer(c Config) *Server {
 	if c.Gateway != nil {
 		s.Sockets = tcp.OpenLocalSockets()
 	}
-	s.resources = newResources(c)
+	s.resources = budget.NewShared(c.Ledger, int(c.BufferBytes), min(maxTunnels, c.MaxConnections/4), c.Backend)
 	s.lobby = admit.NewLobby(c.Patience)
-	s.turnstiles.ledger = c.Ledger
+	s.turnstiles.Init(c.Ledger)
 	return s
 }
 
@@ -240,7 +248,7 @@ func (s *Server) start(socket net.Conn) {
 		s.count(c, -1)
 		delete(s.evicted, c)
 		delete(s.conns, c)
-		c.counters.addTo(&s.past)
+		c.counters.AddTo(&s.past)
 	})
 }
 

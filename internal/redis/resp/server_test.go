@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -15,6 +16,8 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
+	"github.com/brightgate/tutti/internal/redis/monitor"
+	"github.com/brightgate/tutti/internal/redis/scan"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -212,7 +215,7 @@ func TestPatterns(t *testing.T) {
 		{"[^a]", "a", false}, {"[^a]", "b", true}, {"[c-a]", "b", true}, {`\*`, "*", true}, {`\*`, "a", false},
 		{`[\]]`, "]", true}, {"[ab", "b", true}, {strings.Repeat("a*", 50) + "b", strings.Repeat("a", 200), false},
 	} {
-		if got := matches([]byte(c.pattern), []byte(c.s)); got != c.want {
+		if got := scan.Matches([]byte(c.pattern), []byte(c.s)); got != c.want {
 			t.Errorf("matches(%q, %q) = %v", c.pattern, c.s, got)
 		}
 	}
@@ -281,9 +284,9 @@ func TestOneFlushForABatch(t *testing.T) {
 		}
 	})
 	stats := f.Stats()
-	for kind, want := range [Kinds]uint64{Read: 1, Write: 3, Refusal: 1, Other: 2} {
+	for kind, want := range [monitor.Kinds]uint64{monitor.Read: 1, monitor.Write: 3, monitor.Refusal: 1, monitor.Other: 2} {
 		if got := stats.Commands[kind].Count(); got != want {
-			t.Errorf("counted %d of kind %v, want %d", got, Kind(kind), want)
+			t.Errorf("counted %d of kind %v, want %d", got, monitor.Kind(kind), want)
 		}
 	}
 	if stats.Errors[wire.Err] != 1 {
@@ -344,7 +347,7 @@ func BenchmarkPipelineOf100(b *testing.B) {
 }
 
 func FuzzServer(f *testing.F) {
-	for _, name := range handlerNames {
+	for _, name := range slices.Sorted(maps.Keys(handlers)) {
 		f.Add([]byte(name + "\n" + name + " 1\n" + name + " 1 2\n" + name + " 1 2 3\n"))
 	}
 	f.Add([]byte("MULTI\nSET a 1 EX 5\nPING\nEXEC\nTUTTI.SCAN 0 MATCH [a-z]* COUNT 5\nHELLO 3\nTUTTI.MAP\nINFO\nCOMMAND\n"))
@@ -362,7 +365,7 @@ func FuzzServer(f *testing.F) {
 			theirs.Close()
 		}()
 		newConn(s, ours, 1).serve()
-		if lent := s.resources.memory.Lent(); lent != 0 {
+		if lent := s.resources.Memory.Lent(); lent != 0 {
 			t.Errorf("%d bytes are still lent", lent)
 		}
 	})

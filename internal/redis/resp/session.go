@@ -45,7 +45,7 @@ func (c *conn) hello(args command.Args) *wire.Error {
 	if resp3 {
 		proto = 3
 	}
-	writeMap(c.out, "server", "tutti", "version", redisVersion, "proto", proto, "id", int(c.id),
+	wire.WriteMap(c.out, "server", "tutti", "version", redisVersion, "proto", proto, "id", int(c.id),
 		"mode", "cluster", "role", "master", "modules", []string{})
 	return nil
 }
@@ -77,7 +77,7 @@ func (c *conn) auth(args command.Args) *wire.Error {
 	default:
 		err = command.ErrSyntax
 	}
-	return confirm(c.out, err) // The login may have started a new output.
+	return wire.Confirm(c.out, err) // The login may have started a new output.
 }
 
 func (s *session) setName(name []byte) *wire.Error {
@@ -96,7 +96,7 @@ func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args comm
 	case sub == "id" && n == 0:
 		out.Int(int64(id))
 	case sub == "setname" && n == 1:
-		return confirm(out, s.setName(args[2]))
+		return wire.Confirm(out, s.setName(args[2]))
 	case sub == "getname" && n == 0 && s.name == "":
 		out.Null()
 	case sub == "getname" && n == 0:
@@ -121,7 +121,7 @@ func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args comm
 		s.caching = true
 		return errCaching
 	default:
-		return errSubcommand(args)
+		return command.ErrSubcommand(args)
 	}
 	return nil
 }
@@ -130,15 +130,15 @@ func selectDatabase(out *wire.Output, args command.Args) *wire.Error {
 	if string(args[1]) != "0" {
 		return wire.Errorf(wire.Err, "SELECT is not allowed in cluster mode")
 	}
-	return confirm(out, nil)
+	return wire.Confirm(out, nil)
 }
 
 // agree answers the commands that change nothing here, where only leaders serve.
-func agree(out *wire.Output, _ command.Args) *wire.Error { return confirm(out, nil) }
+func agree(out *wire.Output, _ command.Args) *wire.Error { return wire.Confirm(out, nil) }
 
 func (c *conn) quit(command.Args) *wire.Error {
 	c.quitting = true
-	return confirm(c.out, nil)
+	return wire.Confirm(c.out, nil)
 }
 
 func (c *conn) reset(command.Args) *wire.Error {
@@ -151,52 +151,4 @@ func (c *conn) reset(command.Args) *wire.Error {
 	c.out.RESP3 = false
 	c.out.Status("RESET")
 	return nil
-}
-
-// confirm replies OK unless there is an error.
-func confirm(out *wire.Output, err *wire.Error) *wire.Error {
-	if err == nil {
-		out.OK()
-	}
-	return err
-}
-
-// writeMap writes alternating names and values.
-func writeMap(out *wire.Output, pairs ...any) {
-	out.Map(len(pairs) / 2)
-	writeEach(out, pairs)
-}
-
-// statuses is a set of short words, for writeArray and writeMap.
-type statuses []string
-
-// writeArray writes a reply that is not worth encoding by hand.
-func writeArray(out *wire.Output, items ...any) {
-	out.Array(len(items))
-	writeEach(out, items)
-}
-
-func writeEach(out *wire.Output, items []any) {
-	for _, item := range items {
-		switch item := item.(type) {
-		case string:
-			out.Text(item)
-		case int:
-			out.Int(int64(item))
-		case []string:
-			out.Array(len(item))
-			for _, s := range item {
-				out.Text(s)
-			}
-		case statuses:
-			out.Set(len(item))
-			for _, s := range item {
-				out.Status(s)
-			}
-		case func():
-			item()
-		default:
-			panic(fmt.Sprintf("resp: cannot encode %T", item))
-		}
-	}
 }

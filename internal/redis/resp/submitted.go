@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/monitor"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -28,7 +29,7 @@ type submitted struct {
 	replyLoan fair.Loan
 	// spec is the command. call has a Spec only if it is all that runs, and runs here.
 	spec      *command.Spec
-	trace     trace
+	trace     monitor.Trace
 	forwarded *Forwarded // in a gateway, where it contains this
 	// others counts the further reads of a readBatch whose replies are in reply.
 	others int
@@ -94,7 +95,7 @@ func (s *submitted) fill(c *conn, j job) {
 	s.arrived = c.arrived
 	s.spec = c.call.Spec
 	if p := c.parsed; p != nil && p.weight > 0 {
-		s.trace = trace{weight: int(p.weight)}
+		s.trace = monitor.Trace{Weight: int(p.weight)}
 		s.Trace = &s.trace.Trace
 	}
 	s.Slot = j.slot
@@ -116,22 +117,22 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	switch s.outcome {
 	case kv.Done:
 	case kv.Moved:
-		kind, err = Other, s.conn.server.redirect(s.conn.server.Backend.Meta(), s.Slot, s.leader)
+		kind, err = monitor.Other, s.conn.server.redirect(s.conn.server.Backend.Meta(), s.Slot, s.leader)
 	case kv.OverQuota:
-		kind, err = Other, &wire.Error{Code: wire.OutOfMemory, Text: s.Reason}
+		kind, err = monitor.Other, &wire.Error{Code: wire.OutOfMemory, Text: s.Reason}
 	case kv.PrefixClosed:
-		kind, err = Other, &wire.Error{Code: wire.PrefixClosed, Text: s.Reason}
+		kind, err = monitor.Other, &wire.Error{Code: wire.PrefixClosed, Text: s.Reason}
 	case kv.Unknown:
-		kind, err = Write, failures[s.outcome]
+		kind, err = monitor.Write, failures[s.outcome]
 	default:
-		kind, err = Other, failures[s.outcome]
+		kind, err = monitor.Other, failures[s.outcome]
 	}
 	status := mux.Answered
 	if err != nil {
 		status = statusOf(err)
 		s.reply.Rewind(wire.Mark{})
 		s.conn.writeError(&s.reply, s.audience, err)
-	} else if kind == Write {
+	} else if kind == monitor.Write {
 		status = mux.Changed
 	}
 	answered := s.reply.Len() > 0 // A script that runs again has no reply yet.
@@ -142,9 +143,9 @@ func (s *submitted) deliver(out *wire.Output, now time.Time) {
 	out.Append(&s.following)
 	if answered {
 		took := now.Sub(s.arrived)
-		s.conn.counters.observe(kind, 1+s.others, took)
-		if kind == Write {
-			s.conn.budget.brake.Committed(took)
+		s.conn.counters.Observe(kind, 1+s.others, took)
+		if kind == monitor.Write {
+			s.conn.budget.Brake.Committed(took)
 		}
 		s.conn.server.delivered(s, now, took)
 	}

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -32,7 +33,7 @@ type transaction struct {
 	cost     int
 	keys     int // a call without keys counts as one
 	bytes    int // of the queued calls' arguments
-	budget   *budget
+	budget   *budget.Budget
 	loan     fair.Loan
 	reviews  int // for which it has held a loan
 }
@@ -46,7 +47,7 @@ func (c *conn) beginTransaction() *transaction {
 
 func (s *session) endTransaction() {
 	if s.multi != nil {
-		s.multi.budget.cover(&s.multi.loan, 0)
+		s.multi.budget.Cover(&s.multi.loan, 0)
 		s.multi = nil
 	}
 }
@@ -56,7 +57,7 @@ func (t *transaction) fail() {
 	t.failed = true
 	t.Transaction = command.Transaction{}
 	t.cost, t.keys = 0, 0
-	t.budget.cover(&t.loan, 0)
+	t.budget.Cover(&t.loan, 0)
 }
 
 func (t *transaction) expire() {
@@ -80,8 +81,8 @@ func (t *transaction) makeRoom(call *command.Call) *wire.Error {
 	}
 	// If every call went to the ledger, a crowd of long transactions would keep everybody waiting for its lock.
 	const step = 32 << 10
-	if cost > allowance+int(t.loan) && !t.budget.cover(&t.loan, (cost+step-1)/step*step) {
-		return errNoBuffer
+	if cost > budget.Allowance+int(t.loan) && !t.budget.Cover(&t.loan, (cost+step-1)/step*step) {
+		return budget.ErrNoBuffer
 	}
 	t.cost, t.keys = cost, keys
 	return nil
@@ -182,5 +183,5 @@ func (c *conn) discard(command.Args) *wire.Error {
 		return wire.Errorf(wire.Err, "DISCARD without MULTI")
 	}
 	c.endTransaction()
-	return confirm(c.out, nil)
+	return wire.Confirm(c.out, nil)
 }

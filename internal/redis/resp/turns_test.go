@@ -3,27 +3,11 @@ package resp
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/redis/budget"
 )
-
-func TestScriptsDoNotMakeUpForAPauseOfTheNode(t *testing.T) {
-	for closed, want := range map[time.Duration]time.Duration{10 * time.Millisecond: 10 * time.Millisecond, 8 * time.Second: longestRespite} {
-		synctest.Test(t, func(t *testing.T) {
-			gate := (&turnstiles{ledger: fair.NewLedger()}).of(0)
-			gate.closeGate()
-			time.Sleep(closed)
-			gate.openGate()
-			opened := time.Now()
-			gate.closeGate()
-			if waited := time.Since(opened); waited != want {
-				t.Errorf("after the gate was closed for %v, the next script waited %v", closed, waited)
-			}
-		})
-	}
-}
 
 func TestAPipelineKeepsItsTurnBetweenScriptsAndNeverWhileItWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -38,15 +22,15 @@ func TestAPipelineKeepsItsTurnBetweenScriptsAndNeverWhileItWaits(t *testing.T) {
 		synctest.Wait() // Another goroutine may send that reply before the connection has ended its batch.
 
 		// Both queue for the turn, the pipeline first.
-		turn, holder := f.turnstileOf(slot.Of("a")).turn, f.Ledger.Open(fair.ClientID{}, nil)
-		if !turn.TryEnter(holder, turnCost) {
+		turn, holder := f.turnstileOf(slot.Of("a")).Turn, f.Ledger.Open(fair.ClientID{}, nil)
+		if !turn.TryEnter(holder, budget.TurnCost) {
 			t.Fatal("an idle connection has kept its turn")
 		}
 		pipeline.send(incr, incr, incr)
 		synctest.Wait()
 		rival.send(incr)
 		synctest.Wait()
-		turn.Leave(holder, turnCost, turnCost)
+		turn.Leave(holder, budget.TurnCost, budget.TurnCost)
 		// The pipeline's client has yet to take its replies.
 		rival.expect("5")
 		pipeline.expect("2", "3", "4")

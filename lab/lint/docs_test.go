@@ -104,3 +104,32 @@ func TestTheManualKeepsNoDiary(t *testing.T) {
 		}
 	}
 }
+
+// The architecture names code as `directory/file.go` or as `package.Name.method`.
+func TestTheArchitectureNamesCodeThatExists(t *testing.T) {
+	known := map[string]bool{} // each file and each word in one, after the name of its directory
+	word := regexp.MustCompile(`\w+`)
+	for path, text := range filesEndingIn(t, ".go") {
+		if strings.HasSuffix(path, "_test.go") || !within(path, "internal") && !within(path, "client") {
+			continue
+		}
+		dir := filepath.Base(filepath.Dir(path))
+		known[dir+"/"+filepath.Base(path)] = true
+		for _, w := range word.FindAllString(text, -1) {
+			known[dir+"."+w] = true
+		}
+	}
+	page := pages(t)["docs/architecture.md"]
+	for _, match := range regexp.MustCompile("`(\\w+/\\w+\\.go)`").FindAllStringSubmatch(page, -1) {
+		if !known[match[1]] {
+			t.Errorf("docs/architecture.md names the file %s, which does not exist", match[1])
+		}
+	}
+	for _, match := range regexp.MustCompile("`([a-z]+)\\.([\\w.]+)`").FindAllStringSubmatch(page, -1) {
+		for name := range strings.SplitSeq(match[2], ".") {
+			if !known[match[1]+"."+name] {
+				t.Errorf("docs/architecture.md names %s, but that package has no %s", match[0], name)
+			}
+		}
+	}
+}

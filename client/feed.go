@@ -15,10 +15,10 @@ import (
 
 // Causes that the errors of a Group may wrap.
 var (
-	// ErrGap means that entries which the group has not acknowledged were trimmed, or may have gone in a loss of data.
+	// ErrGap means that entries which the group has not acknowledged were trimmed, or may have gone in a loss of data or a restore.
 	// It lasts until Group.Move.
 	ErrGap = errors.New("the feed has a gap")
-	// ErrNoGroup means that the group or its feed does not exist, as after a restore.
+	// ErrNoGroup means that the group or its feed does not exist.
 	ErrNoGroup = errors.New("there is no such group")
 )
 

@@ -102,7 +102,7 @@ func (op *importOp) Run(tx *kv.Txn) {
 		return
 	}
 	op.err = asRefusal(backup.Entries(op.Entries, func(e table.Entry) error {
-		tx.Restore(e)
+		backup.Restore(tx, e)
 		return tx.TakeRefusal()
 	}))
 	if tx.Urge(kv.Restoring); op.err != nil {

@@ -32,6 +32,7 @@ type Feed struct {
 // FeedStatus is a feed as the nodes that answer report it.
 type FeedStatus struct {
 	Feed
+	ID uint64 `json:"id,string"`
 	// Recording counts the ensembles, of so many, whose leaders are known to record it. Entries is what those keep.
 	Recording int    `json:"recording"`
 	Ensembles int    `json:"ensembles"`
@@ -135,7 +136,7 @@ func (s *Server) surveyFeeds(ctx context.Context, silent func(*meta.Node) bool) 
 	reports := s.askAboutFeeds(ctx, nodes, func(quorum.NodeID) feedQuestion { return feedQuestion{} })
 	all, standings := make([]FeedStatus, len(feeds)), map[uint64][]recorder.Standing{}
 	for i, f := range feeds {
-		status := FeedStatus{Feed: Feed{f.Name, f.Prefixes, f.Keep, f.MaxMemory}, Ensembles: state.Cluster.Ensembles}
+		status := FeedStatus{Feed: Feed{f.Name, f.Prefixes, f.Keep, f.MaxMemory}, ID: f.ID, Ensembles: state.Cluster.Ensembles}
 		// Nodes answer at different moments, so two may have served the same ensemble.
 		served := map[quorum.EnsembleID]bool{}
 		for _, byFeed := range reports {

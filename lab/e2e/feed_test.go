@@ -157,17 +157,6 @@ func TestAFeedTellsEveryChangeWithItsCauseAndItsRequest(t *testing.T) {
 	for key, err := range dialWith(t, client.Options{Addrs: f.Address()}).Scan(f.ctx, "\x00*") {
 		t.Errorf("SCAN finds %q, %v", key, err)
 	}
-	restored := fed{Cluster: restoreOf(t, f.Cluster, func() {}), t: t, ctx: f.ctx}
-	restored.connect()
-	restored.expect("DBSIZE", "9")
-	restored.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "NOGROUP")
-	restored.until("the restored feed records", func() bool { return restored.status().Recording == restored.status().Ensembles })
-	restored.expect("XGROUP CREATE feed:seats g $", "OK")
-	restored.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "FEEDGAP")
-	restored.do("XGROUP SETID feed:seats g 0", "SET hall:new 1")
-	if got := told(restored.read("c", ">", 0), "key"); !slices.Equal(got, []string{"hall:new"}) {
-		t.Errorf("the restored feed has %q", got)
-	}
 
 	f.do("XGROUP SETID feed:seats g 0")
 	if again := history(len(want)); !slices.EqualFunc(all, again, func(a, b redis.XMessage) bool { return a.ID == b.ID && maps.Equal(a.Values, b.Values) }) {

@@ -219,7 +219,7 @@ func openCut(ctx context.Context, dir string, files []cutFile) (*Backup, error) 
 	if err := c.each(ctx, Parallel, func(ensemble int, keys table.Snapshot) error {
 		b.Files[ensemble].Ensemble = ensemble
 		visitLive(keys, func(e table.Entry) {
-			b.Files[ensemble].add(1, len(e.Key)+len(e.Value), e.Version)
+			b.Files[ensemble].add(e)
 			b.noteFate(ensemble, e)
 		})
 		return nil

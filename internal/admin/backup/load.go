@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/bulk"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
+	"github.com/brightgate/tutti/internal/protocol/recorder"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -40,6 +41,9 @@ type Backup struct {
 	reread func(ctx context.Context, file int, visit func(table.Entry)) error
 	// committed has the parts of requests across slots that had taken effect, though their keys may still have been marked.
 	committed sync.Map
+	// noting guards feeds while the files are checked.
+	noting sync.Mutex
+	feeds  recorder.Inventory
 }
 
 // Open checks every byte of a backup, or of the last cut that a follower has saved.
@@ -94,6 +98,11 @@ func openPlain(ctx context.Context, dir string, at time.Time) (*Backup, error) {
 
 // noteFate takes in what an entry says of work that spans ensembles.
 func (b *Backup) noteFate(ensemble int, e table.Entry) {
+	if e.OfFeeds() {
+		b.noting.Lock()
+		defer b.noting.Unlock()
+		b.feeds.Note(ensemble, e)
+	}
 	if ensemble == bulk.Home && e.Form() == table.ClosuresForm {
 		for _, c := range kv.ReadClosures(e).List {
 			if c.Stage == kv.ChangingKeys {
@@ -142,7 +151,7 @@ func (b *Backup) LeastGeneration() uint32 {
 // Target writes a run of encoded entries to the ensemble that owns them.
 type Target func(ctx context.Context, ensemble int, entries []byte) error
 
-// Load writes the backup to a cluster with any number of ensembles. It calls progress as it
+// Load writes the backup's keys to a cluster with any number of ensembles. It calls progress as it
 // goes, with the number of keys that it has yet to read. It sends nothing but what Open checked.
 func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progress func(left int)) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -161,6 +170,9 @@ func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progres
 		}
 	}
 	add := func(e table.Entry) {
+		if e.OfFeeds() {
+			return
+		}
 		left--
 		e, restored := e.Settled(b.isCommitted)
 		if !restored {

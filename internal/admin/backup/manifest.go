@@ -25,7 +25,7 @@ const (
 	// claimName is the manifest's name while the backup is being made.
 	claimName = "unfinished"
 	// Format 1 lacks only the settings and the timers that are durations, so it is read as it is.
-	// Format 3 adds only the closed slots. Format 4 adds guards, cancellations, reserves and the notes of version 3's baskets.
+	// Format 3 adds only the closed slots. Format 4 adds guards, cancellations, reserves, feeds and the notes of version 3's baskets.
 	format = 4
 )
 
@@ -46,13 +46,13 @@ type Manifest struct {
 	Finished time.Time `json:"finished"`
 	// Closed has the slots that were waiting for `tutti open` when the backup began. They may lack writes from long before Started.
 	Closed Slots `json:"closed_slots,omitempty"`
-	// Files has one for each ensemble that had keys.
+	// Files has one for each ensemble that had keys or feeds.
 	Files []File `json:"files"`
 	// SHA256 covers the rest of the manifest.
 	SHA256 string `json:"sha256"`
 }
 
-// Feed is what a backup keeps of one: neither its entries nor its groups.
+// Feed is the terms of one. Its entries and its groups are in the files.
 type Feed struct {
 	Name      string        `json:"name"`
 	Prefixes  []string      `json:"prefixes"`
@@ -90,23 +90,30 @@ type File struct {
 	// Bytes is the size of the keys and values, and Newest their highest version.
 	Bytes  int       `json:"bytes"`
 	Newest table.Seq `json:"newest_version"`
-	SHA256 string    `json:"sha256"`
+	// FeedBytes is the size of the feeds' entries and groups, which are no keys.
+	FeedBytes int    `json:"feed_bytes,omitzero"`
+	SHA256    string `json:"sha256"`
 }
 
 func (f *File) path(dir string) string {
 	return filepath.Join(dir, fmt.Sprintf("%05d.keys", f.Ensemble))
 }
 
-func (f *File) add(keys, bytes int, newest table.Seq) {
-	f.Keys += keys
-	f.Bytes += bytes
-	f.Newest = max(f.Newest, newest)
+func (f *File) add(e table.Entry) {
+	if f.Newest = max(f.Newest, e.Version); e.OfFeeds() {
+		f.FeedBytes += len(e.Key) + len(e.Value)
+	} else {
+		f.Keys, f.Bytes = f.Keys+1, f.Bytes+len(e.Key)+len(e.Value)
+	}
 }
+
+func (f *File) isEmpty() bool { return f.Keys == 0 && f.FeedBytes == 0 }
 
 // Total adds up the files.
 func (m *Manifest) Total() (total File) {
 	for _, f := range m.Files {
-		total.add(f.Keys, f.Bytes, f.Newest)
+		total.Keys, total.Bytes, total.FeedBytes = total.Keys+f.Keys, total.Bytes+f.Bytes, total.FeedBytes+f.FeedBytes
+		total.Newest = max(total.Newest, f.Newest)
 	}
 	return total
 }

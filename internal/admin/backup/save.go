@@ -95,7 +95,7 @@ func (m *Manifest) saveCut(ctx context.Context, dir string, now func() time.Time
 				}
 				mu.Lock()
 				defer mu.Unlock()
-				if file.Keys > 0 {
+				if !file.isEmpty() {
 					m.Files = append(m.Files, file)
 				}
 				left--
@@ -175,7 +175,7 @@ func discard(f *os.File) error {
 	return os.Remove(f.Name())
 }
 
-// saveFile leaves no file if it fails, or if the ensemble has no keys.
+// saveFile leaves no file if it fails, or if the ensemble has nothing.
 func saveFile(dir string, ensemble int, stream io.Reader) (File, error) {
 	file := File{Ensemble: ensemble}
 	f, err := createNew(file.path(dir))
@@ -183,7 +183,7 @@ func saveFile(dir string, ensemble int, stream io.Reader) (File, error) {
 		return file, err
 	}
 	err = file.describe(io.TeeReader(stream, f), func(table.Entry) error { return nil })
-	if err != nil || file.Keys == 0 {
+	if err != nil || file.isEmpty() {
 		return file, errors.Join(err, discard(f))
 	}
 	return file, errors.Join(f.Sync(), f.Close())
@@ -193,7 +193,7 @@ func saveFile(dir string, ensemble int, stream io.Reader) (File, error) {
 func (f *File) describe(stream io.Reader, visit func(table.Entry) error) error {
 	sum := sha256.New()
 	err := read(io.TeeReader(stream, sum), func(e table.Entry) error {
-		f.add(1, len(e.Key)+len(e.Value), e.Version)
+		f.add(e)
 		return visit(e)
 	})
 	f.SHA256 = hex.EncodeToString(sum.Sum(nil))

@@ -70,5 +70,9 @@ After restoring it, put back all that was sold in these slots, however long ago:
 
 func contents(m *backup.Manifest) string {
 	total := m.Total()
-	return fmt.Sprintf("%s (%s) of cluster %s", count(total.Keys, "key"), humanize.IBytes(uint64(total.Bytes)), m.Cluster)
+	feeds := ""
+	if total.FeedBytes > 0 {
+		feeds = fmt.Sprintf(" and %s (%s)", count(len(m.Feeds), "feed"), humanize.IBytes(uint64(total.FeedBytes)))
+	}
+	return fmt.Sprintf("%s (%s)%s of cluster %s", count(total.Keys, "key"), humanize.IBytes(uint64(total.Bytes)), feeds, m.Cluster)
 }

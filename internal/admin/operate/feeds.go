@@ -14,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/feed"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 func (o Operator) feeds(ctx context.Context) ([]admin.FeedStatus, error) {
@@ -27,25 +28,31 @@ func (o Operator) AddFeed(ctx context.Context, f admin.Feed) error {
 	if _, err := o.do(ctx, admin.Command{Verb: admin.AddFeed, Feed: f}); err != nil {
 		return err
 	}
-	err := keepAsking(ctx, patience, func() error {
+	status, err := o.awaitFeed(ctx, f.Name, true)
+	if err != nil {
+		return fmt.Errorf("the feed is added, but %w. See `tutti status`, and run this again until it succeeds", err)
+	}
+	o.say("Every ensemble records %s%s: %s.", feed.KeyPrefix, f.Name, termsOf(status.Feed))
+	return nil
+}
+
+// awaitFeed waits until a feed is listed and, if that is asked for, until every ensemble records it.
+func (o Operator) awaitFeed(ctx context.Context, name string, recorded bool) (f admin.FeedStatus, err error) {
+	err = keepAsking(ctx, patience, func() error {
 		list, err := o.feeds(ctx)
-		at := slices.IndexFunc(list, func(s admin.FeedStatus) bool { return s.Name == f.Name })
+		at := slices.IndexFunc(list, func(s admin.FeedStatus) bool { return s.Name == name })
 		switch {
 		case err != nil:
 			return err
 		case at < 0:
 			return errors.New("the node that answers has not heard of it")
-		case list[at].Recording < list[at].Ensembles:
+		case recorded && list[at].Recording < list[at].Ensembles:
 			return fmt.Errorf("only %d of %d ensembles are known to record it", list[at].Recording, list[at].Ensembles)
 		}
-		f = list[at].Feed
+		f = list[at]
 		return nil
 	})
-	if err != nil {
-		return fmt.Errorf("the feed is added, but %w. See `tutti status`, and run this again until it succeeds", err)
-	}
-	o.say("Every ensemble records %s%s: %s.", feed.KeyPrefix, f.Name, termsOf(f))
-	return nil
+	return f, err
 }
 
 // RemoveFeed ends a feed, with its entries and its groups.
@@ -87,18 +94,44 @@ func (o Operator) feedsToSave(ctx context.Context) (saved []backup.Feed, err err
 	return saved, err
 }
 
-// restoreFeeds is safe to repeat. A feed for which there is no room does not hold up the sale.
-func (o Operator) restoreFeeds(ctx context.Context, saved []backup.Feed, id uint64) error {
-	for _, f := range saved {
-		switch _, err := o.do(ctx, admin.Command{Verb: admin.AddFeed, Feed: admin.Feed(f), Backup: id}); {
-		case rpc.Refused(err):
+// restoreFeeds is safe to repeat, and returns the names of those that it has added. A feed for which there is no room does not hold up the sale.
+func (o Operator) restoreFeeds(ctx context.Context, b *backup.Backup, cluster *admin.Transfer) (added []string, err error) {
+	for _, f := range b.Feeds {
+		_, err := o.do(ctx, admin.Command{Verb: admin.AddFeed, Feed: admin.Feed(f), Backup: b.ID()})
+		if rpc.Refused(err) {
 			o.say("WARNING: feed %s is NOT restored: %v.", f.Name, err)
-		case err != nil:
-			return err
-		default:
-			o.say("Feed %s starts empty. Each of its groups gets FEEDGAP until XGROUP SETID.", f.Name)
+			continue
+		}
+		if added = append(added, f.Name); err == nil {
+			err = o.restorePast(ctx, b, cluster, f.Name)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
+	return added, nil
+}
+
+// restorePast gives a feed its entries and groups.
+func (o Operator) restorePast(ctx context.Context, b *backup.Backup, cluster *admin.Transfer, name string) error {
+	if cluster.Ensembles != b.Ensembles {
+		o.say("Warning: feed %s starts without its entries and groups, which need the backup's --ensembles %d. Each new group gets FEEDGAP until XGROUP SETID.", name, b.Ensembles)
+		return nil
+	}
+	f, err := o.awaitFeed(ctx, name, false)
+	if err != nil {
+		return err
+	}
+	bar, room := newBar(o, "ensembles of feed "+name, b.Ensembles), f.MaxMemory*int64(max(len(cluster.Nodes), cluster.Peers))/int64(cluster.Peers)
+	bar.quietAtFirst()
+	trimmed, err := b.LoadFeed(ctx, meta.Feed{ID: f.ID, Name: name, Prefixes: f.Prefixes}, room, cluster.Import, bar.show)
+	if bar.end(); err != nil {
+		return err
+	}
+	if trimmed {
+		o.say("Warning: feed %s has lost its oldest entries, since these nodes have less room for it.", name)
+	}
+	o.say("Each group of feed %s goes on from where it was at the backup. After the backup's last entry, it gets FEEDGAP until XGROUP SETID.", name)
 	return nil
 }
 

@@ -62,6 +62,8 @@ func (s *Step) run(tx kv.Raw) feed.Fault {
 		return feed.Outdated
 	case (o.Verb == feed.Look || o.Verb == feed.Deliver || o.Verb == feed.Claim) && s.latestGeneration() > s.group.generation:
 		return feed.Lost
+	case o.Verb == feed.Look && s.group.isAtGap():
+		return feed.Lost // The last entries before the gap may still be claimed, or their order repeated.
 	}
 	switch o.Verb {
 	case feed.Look:
@@ -70,7 +72,7 @@ func (s *Step) run(tx kv.Raw) feed.Fault {
 			s.Result.Cursors = append(s.Result.Cursors, c.Cursor)
 		}
 	case feed.Move:
-		s.move(s.latestGeneration())
+		s.move(false)
 	case feed.Destroy:
 		s.all.destroy(at)
 	case feed.Deliver:
@@ -99,16 +101,12 @@ func (s *Step) create(f *meta.Feed) feed.Fault {
 	}
 	s.all.groups = append(s.all.groups, group{name: s.Order.Group, owner: s.User, number: s.all.freeNumber(), ensembles: s.Ensembles})
 	s.group = &s.all.groups[len(s.all.groups)-1]
-	if s.all.tx.Basis().Generation > f.Generation {
-		// The group may have been lost with this ensemble's data. Readers create theirs at every start, and would never know.
-		s.move(f.Generation)
-	} else {
-		s.move(s.latestGeneration())
-	}
+	// The group may have been lost with this ensemble's data. Readers create theirs at every start, and would never know.
+	s.move(s.all.tx.Basis().Generation > f.Generation)
 	return 0
 }
 
-func (s *Step) move(generation uint32) {
+func (s *Step) move(toGap bool) {
 	next := make([]uint64, s.group.ensembles)
 	for _, c := range s.Order.Cursors {
 		if c.Ensemble < len(next) {
@@ -121,7 +119,8 @@ func (s *Step) move(generation uint32) {
 			s.all.store(s.group, c)
 		}
 	}
-	s.group.token, s.group.generation, s.Result.Life.Token = s.Order.Token, generation, s.Order.Token
+	s.group.token, s.group.generation, s.Result.Life.Token = s.Order.Token, s.latestGeneration(), s.Order.Token
+	s.group.gapAhead, s.group.beforeGap = toGap, 0
 	s.all.save()
 }
 
@@ -165,6 +164,9 @@ func (s *Step) deliver() feed.Fault {
 			}
 		}
 		room := min(feed.MaxRun-len(c.pending), feed.MaxPending-s.group.pending)
+		if s.group.gapAhead {
+			room = int(min(uint64(room), max(c.gapAt, c.Next)-c.Next))
+		}
 		offered = offered[:min(len(offered), room)]
 		c.pending = slices.Grow(c.pending, len(offered))
 		for _, p := range offered {
@@ -173,6 +175,9 @@ func (s *Step) deliver() feed.Fault {
 			}
 			p.Delivery = delivery
 			c.Next, c.pending, s.Result.Entries = c.Next+1, append(c.pending, p), append(s.Result.Entries, p)
+		}
+		if s.group.gapAhead {
+			s.group.beforeGap -= uint64(len(c.pending) - c.counted)
 		}
 		return len(c.pending) > c.counted
 	})

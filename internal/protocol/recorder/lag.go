@@ -38,7 +38,7 @@ func (g *Glance) Standings(feed uint64) (list []Standing) {
 	tx.Begin(g.basis)
 	all := loadRoster(kv.Raw{Txn: tx}, feed)
 	for _, group := range all.groups {
-		s := Standing{Name: group.name, Pending: group.pending, Lost: g.basis.Generation > group.generation, Unacknowledged: make([]uint64, group.ensembles)}
+		s := Standing{Name: group.name, Pending: group.pending, Lost: g.basis.Generation > group.generation || group.isAtGap(), Unacknowledged: make([]uint64, group.ensembles)}
 		for ensemble := range s.Unacknowledged {
 			c, _ := all.position(&group, ensemble)
 			s.Unacknowledged[ensemble] = c.Unacknowledged

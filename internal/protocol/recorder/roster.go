@@ -28,7 +28,12 @@ type group struct {
 	generation uint32
 	// ensembles is the cluster's, and pending the sum over the group's cursors.
 	ensembles, pending int
+	// gapAhead is set if it is to get an error after beforeGap more entries. Those are the ones below each cursor's gapAt.
+	gapAhead  bool
+	beforeGap uint64
 }
+
+func (g *group) isAtGap() bool { return g.gapAhead && g.beforeGap == 0 }
 
 func rosterName(feed uint64) []byte {
 	return codec.AppendUint(table.HiddenName(table.GroupForm, nil), feed)
@@ -38,22 +43,25 @@ func loadRoster(tx kv.Raw, id uint64) *roster {
 	all := &roster{tx: tx, feed: id}
 	stored := load(tx, rosterName(id))
 	for r := stored.Fields(); r.More(); {
-		all.groups = append(all.groups, group{r.Text(), r.Text(), r.UintUpTo(feed.MaxGroups), r.Fixed(), uint32(r.Uint()), r.UintUpTo(slot.Count), r.UintUpTo(feed.MaxPending)})
+		all.groups = append(all.groups, group{r.Text(), r.Text(), r.UintUpTo(feed.MaxGroups), r.Fixed(), uint32(r.Uint()),
+			r.UintUpTo(slot.Count), r.UintUpTo(feed.MaxPending), r.Bool(), r.Uint()})
 	}
 	return all
 }
 
-func (all *roster) save() {
+func (all *roster) save() { all.tx.Change(all.entry(all.tx.Basis().Next)) }
+
+func (all *roster) entry(seq table.Seq) table.Entry {
 	if len(all.groups) == 0 {
-		all.tx.Change(table.Entry{Key: rosterName(all.feed)})
-		return
+		return table.Entry{Key: rosterName(all.feed)}
 	}
 	b := []byte{byte(table.GroupForm)}
 	for _, g := range all.groups {
 		b = codec.AppendFixed(codec.AppendUint(codec.AppendBytes(codec.AppendBytes(b, g.name), g.owner), g.number), g.token)
 		b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, g.generation), g.ensembles), g.pending)
+		b = codec.AppendUint(codec.AppendBool(b, g.gapAhead), g.beforeGap)
 	}
-	all.tx.Change(hidden(rosterName(all.feed), b, all.tx.Basis().Next))
+	return hidden(rosterName(all.feed), b, seq)
 }
 
 // freeNumber returns the least that no group has.
@@ -82,14 +90,20 @@ type cursor struct {
 	// pending is in the order of the entries' numbers, which are all below Next. Counted is how many the group's sum has.
 	pending []feed.Pending
 	counted int
+	// gapAt means nothing unless the group has a gap ahead.
+	gapAt uint64
+}
+
+func (all *roster) cursorName(g *group, ensemble int) []byte {
+	return codec.AppendUint(codec.AppendUint(rosterName(all.feed), g.number), ensemble)
 }
 
 // position returns a cursor without its pending entries, and those still encoded.
 func (all *roster) position(g *group, ensemble int) (cursor, codec.Reader) {
-	name := codec.AppendUint(codec.AppendUint(rosterName(all.feed), g.number), ensemble)
+	name := all.cursorName(g, ensemble)
 	stored := load(all.tx, name)
 	r := stored.Fields()
-	c := cursor{name: name, Cursor: feed.Cursor{Ensemble: ensemble, Next: r.Uint(), Unacknowledged: r.Uint(), Version: uint64(stored.Version)}}
+	c := cursor{name: name, Cursor: feed.Cursor{Ensemble: ensemble, Next: r.Uint(), Unacknowledged: r.Uint(), Version: uint64(stored.Version)}, gapAt: r.Uint()}
 	return c, r
 }
 
@@ -107,8 +121,12 @@ func (all *roster) store(g *group, c *cursor) {
 	if c.Unacknowledged = c.Next; len(c.pending) > 0 {
 		c.Unacknowledged = c.pending[0].ID.Number()
 	}
-	value := codec.AppendUint(codec.AppendUint([]byte{byte(table.GroupForm)}, c.Next), c.Unacknowledged)
-	all.tx.Change(hidden(c.name, feed.AppendPending(value, c.pending), seq))
+	all.tx.Change(c.entry(seq))
+}
+
+func (c *cursor) entry(seq table.Seq) table.Entry {
+	value := codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{byte(table.GroupForm)}, c.Next), c.Unacknowledged), c.gapAt)
+	return hidden(c.name, feed.AppendPending(value, c.pending), seq)
 }
 
 // busy yields a group's cursors that have pending entries.

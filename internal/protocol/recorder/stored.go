@@ -96,14 +96,19 @@ func pageName(b []byte, feed, first uint64) []byte {
 	return codec.AppendUint(shelfName(b, feed), first)
 }
 
+func readPage(first uint64, e table.Entry) page {
+	r := e.Fields()
+	p := page{first: first, count: uint64(r.Byte()), time: r.Uint(), version: e.Version, needs: e.Needs()}
+	p.changes = r
+	return p
+}
+
 // pageWith returns the page that has an entry, which must be on the feed's shelf.
 func pageWith(keys *table.Table, feed, number uint64) (page, bool) {
 	var room [nameBytes]byte
 	for back := range min(number+1, pageEntries) {
 		if e, found := keys.Get(pageName(room[:0], feed, number-back)); found {
-			r := e.Fields()
-			p := page{first: number - back, count: uint64(r.Byte()), time: r.Uint(), version: e.Version, needs: e.Needs()}
-			p.changes = r
+			p := readPage(number-back, e)
 			return p, back < p.count
 		}
 	}

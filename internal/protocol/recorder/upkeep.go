@@ -104,11 +104,14 @@ func (s *Survey) Add(id quorum.EnsembleID, keys *table.Table, leader quorum.Node
 // Chores returns what the node's leaders are to do, the most urgent first, given the trims that other nodes have asked for.
 // It also returns what this node would ask of each other. Now is zero if the time of day is not known.
 func (s *Survey) Chores(now table.Wall, asked []Trim) (_ []Chore, pleas map[quorum.NodeID][]Trim) {
+	if s.settings.Restoring != 0 {
+		return nil, nil // The backup's entries must come first.
+	}
 	chores, pleas := s.chores, map[quorum.NodeID][]Trim{}
 	for i, f := range s.Feeds {
 		keep, cutoff := uint64(f.Keep.Milliseconds()), uint64(0)
 		if BytesSince(s.Stocks[i], 0) > f.MaxMemory {
-			cutoff = uint64(sort.Search(math.MaxInt64/1000, func(t int) bool { return BytesSince(s.Stocks[i], uint64(t)) <= trimmedSize(&f) }))
+			cutoff = cutoffFor(s.Stocks[i], trimmedSize(&f))
 		}
 		others := map[quorum.EnsembleID]Trim{}
 		for _, t := range asked {
@@ -136,6 +139,11 @@ func (s *Survey) Chores(now table.Wall, asked []Trim) (_ []Chore, pleas map[quor
 	}
 	slices.SortStableFunc(chores, func(a, b Chore) int { return cmp.Compare(b.need, a.need) })
 	return chores, pleas
+}
+
+// cutoffFor estimates the earliest time from which the entries take no more than so many bytes.
+func cutoffFor(stocks []Stock, bytes int64) uint64 {
+	return uint64(sort.Search(math.MaxInt64/1000, func(t int) bool { return BytesSince(stocks, uint64(t)) <= bytes }))
 }
 
 // Spare returns how much the node's feeds may grow together before any is too large. It may be negative.

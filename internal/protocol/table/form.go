@@ -56,6 +56,9 @@ func (e *Entry) Form() Form { return e.Kind.formOf(e.Value) }
 // IsPool reports whether e is a pool, even one that clients cannot see yet.
 func (e *Entry) IsPool() bool { return e.Form() == PoolForm || e.Form() == UnbornPoolForm }
 
+// OfFeeds reports whether e is part of a feed or of its groups.
+func (e *Entry) OfFeeds() bool { return e.Form() == FeedForm || e.Form() == GroupForm }
+
 // IsMark reports whether ReadMark can read e.
 func (e *Entry) IsMark() bool {
 	return e.Form() == markForm || e.Form() == notedMarkForm || e.IsAbsentMark()

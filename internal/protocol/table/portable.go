@@ -5,7 +5,7 @@ package table
 // and keys that end together still do, however many writes it takes to restore them.
 func (s Snapshot) Portable(e Entry) (_ Entry, live bool) {
 	switch {
-	case e.Form() == CommitForm:
+	case e.Form() == CommitForm || e.OfFeeds():
 		return e, true
 	case e.Form() == ClosuresForm:
 		r := e.Fields()

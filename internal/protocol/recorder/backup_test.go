@@ -1,0 +1,98 @@
+package recorder
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/brightgate/tutti/internal/protocol/feed"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+type restoring struct{ table.Entry }
+
+func (r restoring) Run(tx *kv.Txn) { Restore(tx, r.Entry) }
+
+// restored sends each entry twice, as a restore does that is run again. The feed keeps its ID, by which leader.read goes.
+func (l *leader) restored(room int64, lastLoss uint32) *leader {
+	var inventory Inventory
+	var stored []table.Entry
+	for e := range l.keys.All() {
+		if e.OfFeeds() {
+			inventory.Note(0, e)
+			stored = append(stored, e)
+		}
+	}
+	fresh, plan := &leader{now: l.now, seq: l.seq}, inventory.Plan(seats, room)
+	for _, e := range slices.Repeat(append(plan.Entries(0, stored), plan.Groups(lastLoss)...), 2) {
+		fresh.run(restoring{e})
+	}
+	fresh.finish(&adoption{settings: settings(5, seats)})
+	return fresh
+}
+
+func (l *leader) order(o feed.Order) feed.Result {
+	o.Feed, o.Group, o.Token, o.Life = seats.Name, "g", uint64(l.seq), feed.Life{Feed: seats.ID, Token: 1}
+	step := &Step{Order: o, Ensembles: 1}
+	l.run(step)
+	return step.Result
+}
+
+// offer returns the values of the entries that the group accepts, of up to so many.
+func (l *leader) offer(count int) (_ []string, given []feed.Pending, _ feed.Fault) {
+	looked := l.order(feed.Order{Verb: feed.Look, Cursors: []feed.Cursor{{}}})
+	if looked.Fault != 0 {
+		return nil, nil, looked.Fault
+	}
+	from := looked.Cursors[0].Next
+	told, o := l.read(from), feed.Order{Verb: feed.Deliver, Consumer: "c"}
+	for i := range uint64(min(count, len(told))) {
+		o.Entries = append(o.Entries, feed.Pending{ID: feed.NewID(5, 0, from+i), KeyHash: uint32(from + i)})
+	}
+	result := l.order(o)
+	return told[:len(result.Entries)], result.Entries, result.Fault
+}
+
+func TestARestoredGroupGetsTheBackupsEntriesAndThenAnError(t *testing.T) {
+	old := newLeader()
+	old.order(feed.Order{Verb: feed.Create})
+	for i := range 4 {
+		old.set("seat", fmt.Sprint(i))
+	}
+	_, given, _ := old.offer(2)
+	old.order(feed.Order{Verb: feed.Acknowledge, Entries: given[:1]})
+
+	once := old.restored(seats.MaxMemory, 0)
+	once.set("seat", "after the gap")
+	for name, c := range map[string]struct {
+		*leader
+		want []string
+	}{
+		"once":         {once, []string{"set 1", "set 2", "set 3"}},
+		"twice":        {once.restored(seats.MaxMemory, 0), []string{"set 1", "set 2", "set 3"}},
+		"after a loss": {old.restored(seats.MaxMemory, 7), nil},
+	} {
+		got, _, _ := c.offer(9)
+		if _, _, fault := c.offer(9); !slices.Equal(got, c.want) || fault != feed.Lost {
+			t.Errorf("restored %s, the group gets %q and then the fault %d", name, got, fault)
+		}
+	}
+}
+
+func TestARestoreKeepsTheNewestEntriesThatFit(t *testing.T) {
+	old := newLeader()
+	for i := range 100 {
+		old.set("seat", fmt.Sprint(100+i))
+		old.now.Wall += 1000
+	}
+	was, _ := shelfIn(&old.keys, seats.ID)
+	if is, _ := shelfIn(&old.restored(was.Bytes, 0).keys, seats.ID); is.First != 0 || is.Bytes != was.Bytes {
+		t.Errorf("with room, the shelf %+v becomes %+v", was, is)
+	}
+	half := old.restored(was.Bytes/2, 0)
+	is, _ := shelfIn(&half.keys, seats.ID)
+	if is.First < 49 || is.First > 51 || !slices.Equal(half.read(is.First), old.read(is.First)) {
+		t.Errorf("with half the room, the shelf %+v becomes %+v", was, is)
+	}
+}

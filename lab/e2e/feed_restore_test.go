@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/devtest"
+)
+
+// restored opens a new cluster from a backup.
+func (f fed) restored(backup string) fed {
+	fresh := fed{Cluster: devtest.Launch(f.t, devcluster.Config{Nodes: 3}), t: f.t, ctx: f.ctx}
+	f.t.Log(fresh.tutti("restore --expect 3 " + backup))
+	fresh.tutti("open")
+	fresh.connect()
+	return fresh
+}
+
+// readToGap returns the group's entries by their ids.
+func (f fed) readToGap() map[string]string {
+	f.t.Helper()
+	got := map[string]string{}
+	for {
+		streams, err := f.stock.XReadGroup(f.ctx, &redis.XReadGroupArgs{Group: "g", Consumer: "c", Streams: []string{seats, ">"}, Count: 70, Block: -1}).Result()
+		if redis.HasErrorPrefix(err, "FEEDGAP") {
+			return got
+		}
+		devtest.Must(f.t, err)
+		for _, m := range streams[0].Messages {
+			got[m.ID] = fmt.Sprint(m.Values)
+		}
+		f.ack(streams[0].Messages...)
+	}
+}
+
+func TestAfterARestoreAGroupGetsTheBackupsEntriesAndThenAnError(t *testing.T) {
+	f, dir := startFed(t, devcluster.Config{Nodes: 3, Ensembles: 16}, "--max-memory 16MB"), t.TempDir()
+	f.do("XGROUP CREATE feed:seats done $")
+	for i := range 300 {
+		devtest.Must(t, f.stock.Set(f.ctx, fmt.Sprint("hall:", i%100), i, 0).Err())
+	}
+	f.do("DEL hall:1", "XGROUP SETID feed:seats done $")
+	f.ack(f.read("c", ">", 100)...)
+	pending := f.read("c", ">", 50)
+	backup := filepath.Join(dir, "first")
+	if out := f.tutti("backup " + backup); !strings.Contains(out, "99 keys") || !strings.Contains(out, "1 feed") {
+		t.Errorf("the backup says %s", out)
+	}
+	want := map[string]string{}
+	for ; len(pending) > 0; pending = f.read("c", ">", 0) {
+		for _, m := range pending {
+			want[m.ID] = fmt.Sprint(m.Values)
+		}
+		f.ack(pending...)
+	}
+	if out, _ := f.Exec(f.ctx, "export", backup, "--prefix", "h"); len(want) != 201 || !strings.Contains(out, `{"type":"end","keys":99}`) {
+		t.Errorf("%d entries were left, and the export is %s", len(want), out)
+	}
+
+	// Sales begin before the readers do, and a second restore must not hide the first one's gap.
+	once := f.restored(backup)
+	once.expect("DBSIZE", "99")
+	for i := range 40 {
+		once.do(fmt.Sprintf("SET hall:%d late", i))
+	}
+	once.tutti("backup " + filepath.Join(dir, "second"))
+	for _, r := range []fed{once, f.restored(filepath.Join(dir, "second"))} {
+		r.expect("XREADGROUP GROUP done c STREAMS feed:seats >", "FEEDGAP")
+		if got := r.readToGap(); !maps.Equal(got, want) {
+			t.Errorf("before its gap, the group gets %v, not %v", got, want)
+		}
+		if s := r.status(); s.Entries != 341 || !s.Groups[0].Gap {
+			t.Errorf("the restored feed is %+v", s)
+		}
+		r.expect("XGROUP CREATE feed:seats new 0", "OK")
+		r.expect("XREADGROUP GROUP new c STREAMS feed:seats >", "FEEDGAP")
+		r.do("XGROUP SETID feed:seats g $", "SET hall:new 1")
+		if got := told(r.read("c", ">", 0), "key"); !slices.Equal(got, []string{"hall:new"}) {
+			t.Errorf("after its gap, the group gets %q", got)
+		}
+	}
+
+	// Entries are numbered by their ensembles.
+	other := f.restored(backup + " --ensembles 8")
+	other.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "NOGROUP")
+	other.expect("XGROUP CREATE feed:seats g 0", "OK")
+	other.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "FEEDGAP")
+}

@@ -11,11 +11,14 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/feed"
 )
 
+// mostConsumers bounds those of which a group remembers anything. The others' entries wait to be claimed.
+const mostConsumers = 4096
+
 // Claim hands some pending entries to a consumer, which may have them already. If any ids are given, it takes no others.
 // Rest is where to go on, or zero at the end.
 //
 // It waits out a failover, and passes over ensembles that are down for longer. A consumer that asks for its own entries takes
-// the end for all of them, so a later Read gives it any that were passed over, for their ensembles or for earlier entries of their keys.
+// the end for all of them, so a Read gives it its pending entries again once those ensembles are back.
 func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, only ...feed.ID) (entries []*feed.Entry, rest feed.ID, _ error) {
 	// Each try but the last finds more ensembles down.
 	const tries = 3
@@ -24,16 +27,21 @@ func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, on
 		v.refresh(ctx, time.Now().Add(-pollEvery), false)()
 		s.Except = v.down()
 	}
+	token := g.pages.tokenFor(s)
 	for range tries {
-		result, err := g.order(ctx, feed.Order{Verb: feed.Claim, Consumer: consumer, Selection: s, Entries: named(only)})
+		result, err := g.order(ctx, feed.Order{Verb: feed.Claim, Consumer: consumer, Token: token, Selection: s, Entries: named(only)})
 		if err != nil {
 			return nil, rest, err
 		}
 		v = g.viewOf(result.Life)
 		entries, rest, err = v.fetchPending(ctx, result.Entries)
 		down := v.down()
-		if s.Holder != "" && (result.Passed || len(s.Except)+len(down) > 0) {
+		switch {
+		case s.Holder == "":
+		case len(s.Except)+len(down) > 0:
 			v.owe(consumer)
+		case len(entries) > 0 && !result.Passed:
+			g.pages.note(s, entries[len(entries)-1].ID, token)
 		}
 		if err != nil || len(entries) > 0 || len(result.Entries) == 0 {
 			return entries, cmp.Or(rest, result.Rest), err
@@ -56,10 +64,9 @@ func (g *Group) repay(ctx context.Context, v *view, r Request) ([]*feed.Entry, e
 }
 
 func (v *view) owe(consumer string) {
-	const mostOwed = 4096 // The others' entries wait to be claimed.
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if len(v.owed) < mostOwed {
+	if len(v.owed) < mostConsumers {
 		v.owed[consumer] = true
 	}
 }

@@ -5,6 +5,7 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -66,14 +67,17 @@ type Group struct {
 	cluster    Cluster
 	feed, name string
 	// view is nil until the first read. It is replaced whenever the group's feed.Life is found to have changed.
-	view atomic.Pointer[view]
+	view  atomic.Pointer[view]
+	pages pages
 }
+
+func newToken() uint64 { return rand.Uint64() | 1 }
 
 // order sends one to the feed's home. It outlasts ctx, since an order that was given up could leave entries pending unseen.
 func (g *Group) order(ctx context.Context, o feed.Order) (feed.Result, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 	defer cancel()
-	o.Feed, o.Group, o.Token = g.feed, g.name, rand.Uint64()|1
+	o.Feed, o.Group, o.Token = g.feed, g.name, cmp.Or(o.Token, newToken())
 	reply, err := g.cluster.Ask(ctx, feed.Home(g.feed), feed.OrderCommand, o.Append(nil))
 	if err != nil && o.Verb.Writes() {
 		err = errors.Join(ErrUnknown, err)

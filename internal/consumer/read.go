@@ -27,7 +27,7 @@ var errAgain = errors.New("the feed or the group has changed meanwhile")
 // Read returns some entries in the order of their ids, and has made them pending. It returns none only if every
 // ensemble has been heard from since it began, and has none that may be delivered.
 func (g *Group) Read(ctx context.Context, r Request) ([]*feed.Entry, error) {
-	if r.Block == 0 {
+	if g.pages.forget(r.Consumer); r.Block == 0 {
 		g.cluster.AwaitSpans(ctx)
 	}
 	began := time.Now()

@@ -185,7 +185,14 @@ func TestAGroupKeepsAKeysEntriesInOrderAmongItsConsumers(t *testing.T) {
 	is(f.read("bob", ">", 0))
 	is(f.read("ann", ">", 0))
 	is(f.read("ann", first[0].ID, 0))
-	is(f.read("ann", ">", 0), "hall:{a}k 1", "hall:{a}k 2") // The page has left one out.
+	is(f.read("ann", ">", 0))
+	f.expect("XREADGROUP GROUP g ann NOACK STREAMS feed:seats >", "<nil>")
+	// A page may pass the entries of those before it, and may be asked for again.
+	is(f.read("ann", "0", 1), "hall:{a}k 1")
+	is(f.read("ann", first[0].ID, 1), "hall:{a}k 2")
+	is(f.read("ann", first[0].ID, 1), "hall:{a}k 2")
+	is(f.read("ann", first[1].ID, 1))
+	is(f.read("ann", ">", 0))
 	is(f.read("ann", "0", 0), "hall:{a}k 1", "hall:{a}k 2")
 	is(claim("bob", first[1].ID, 5))
 	f.expect("XCLAIM feed:seats g bob 0 "+first[1].ID, "[]")

@@ -44,6 +44,8 @@ var feedBugs = []mutant{
 		[]edit{{"protocol/recorder", "&& first+p.count == shelf.First {", "{"}}},
 	{"feed-claims-out-of-order", "a consumer claims an entry without the earlier ones of its key",
 		[]edit{{"protocol/recorder", "passedKeys[p.KeyHash] = true", ""}}},
+	{"feed-page-passes-any-own-entry", "a consumer that reads its pending entries from the middle passes earlier ones of their keys",
+		[]edit{{"protocol/recorder", "if repeated && p.ID.Compare(o.From) < 0 {", "if p.Consumer == o.Holder && p.ID.Compare(o.From) < 0 {"}}},
 	{"feed-repeats-out-of-order", "a delivery that is sent again passes an entry that has been claimed meanwhile",
 		[]edit{{"protocol/recorder", "p.Token == delivery.Token && !pendingKeys[p.KeyHash]", "p.Token == delivery.Token"}}},
 	{"feed-takes-a-stale-offer", "a group moves on for entries that another consumer has had already",

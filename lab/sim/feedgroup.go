@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -31,7 +32,7 @@ func newFeedGroup(f *fed) *feedGroup {
 // order calls then once, unless the feed is removed first. Copies of the order may still be on their way.
 func (g *feedGroup) order(o feed.Order, then func(feed.Result)) {
 	w, answered := g.w, false
-	o.Feed, o.Group, o.Token = g.Name, "g", w.rand.Uint64()|1
+	o.Feed, o.Group, o.Token = g.Name, "g", cmp.Or(o.Token, w.rand.Uint64()|1)
 	var send func()
 	send = func() {
 		if answered || g.removed {
@@ -75,6 +76,10 @@ func (g *feedGroup) consume(name string) {
 		})
 		return
 	}
+	if w.chance(0.1) {
+		g.page(feed.Order{Verb: feed.Claim, Consumer: name, Token: w.rand.Uint64() | 1, Selection: feed.Selection{To: feed.LastID, Holder: name}}, nil, next)
+		return
+	}
 	ensemble := w.rand.IntN(w.ensembles)
 	known := g.reached[ensemble]
 	g.order(feed.Order{Verb: feed.Look, Cursors: []feed.Cursor{{Ensemble: ensemble}}}, func(r feed.Result) {
@@ -93,6 +98,24 @@ func (g *feedGroup) consume(name string) {
 			}
 			g.handle(r.Entries, next)
 		})
+	})
+}
+
+// page collects a consumer's own pending entries before it handles any, as a gateway lets it. Some begin in the middle.
+func (g *feedGroup) page(o feed.Order, got []feed.Pending, then func()) {
+	w := g.w
+	o.Count = pick(w.rand, 1, 2, 20)
+	g.order(o, func(r feed.Result) {
+		if len(r.Entries) == 0 || r.Passed || len(got) > 10 {
+			g.handle(append(got, r.Entries...), then)
+			return
+		}
+		o.From = r.Entries[len(r.Entries)-1].ID
+		if o.From.Place++; w.chance(0.2) && len(got) == 0 {
+			o.Token, r.Entries = w.rand.Uint64()|1, nil
+		}
+		w.reach("next page of pending entries")
+		g.page(o, append(got, r.Entries...), then)
 	})
 }
 

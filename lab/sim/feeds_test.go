@@ -7,7 +7,7 @@ import (
 
 func TestFedSeeds(t *testing.T) {
 	playSeeds(t, RunFed, "TraceFed$", 200, []string{"entry set", "entry deleted", "entry expired", "feed read beside a write",
-		"ended key overwritten before its sweep", "reader finds a gap", "entries claimed", "offer cut short"})
+		"ended key overwritten before its sweep", "reader finds a gap", "entries claimed", "offer cut short", "next page of pending entries"})
 }
 
 func TestTraceFed(t *testing.T) { replay(t, RunFed) }

@@ -36,7 +36,7 @@ const (
 	// List returns the pending entries that the Selection has.
 	List
 	// Claim gives those of them to the Consumer that it can have without passing an earlier entry of their keys.
-	// If the order has Entries, it takes no others.
+	// If the order has Entries, it takes no others. It may pass those before its From that were claimed under its Token.
 	Claim
 	// Sum returns the Holders.
 	Sum

@@ -13,7 +13,7 @@ import (
 // A Step is the kv.Op that carries out a group's order, at the feed's home.
 //
 // It keeps each key's entries in order by one rule: an entry is given to a consumer only if every earlier entry of its key
-// has been acknowledged, or comes in the same reply.
+// has been acknowledged, or comes in the same reply. The pages of a claim, which share a token, count as one reply.
 type Step struct {
 	Rights
 	Order  feed.Order
@@ -227,6 +227,9 @@ func (s *Step) pick() {
 	}
 	for _, p := range all {
 		repeated := claims && p.Token == o.Token
+		if repeated && p.ID.Compare(o.From) < 0 {
+			continue // The consumer has had it in an earlier page.
+		}
 		idle := time.Duration(max(s.Result.Now-p.At, 0)) * time.Microsecond
 		wanted := p.ID.Compare(o.From) >= 0 && p.ID.Compare(o.To) <= 0 && (o.Holder == "" || p.Consumer == o.Holder) && idle >= o.MinIdle
 		wanted = wanted && (len(named) == 0 || named[p.ID])

@@ -6,10 +6,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
 	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/brightgate/tutti/internal/consumer"
 	"github.com/brightgate/tutti/internal/protocol/feed"
@@ -151,7 +154,12 @@ func (s *Session) XReadGroup(args command.Args) *wire.Error {
 		return err
 	}
 	r.Wanted = func() bool { return !s.Connection.HungUp() }
-	own, wantsNew := feed.Selection{To: feed.LastID, Count: r.Count, Holder: r.Consumer}, string(r.id) == ">"
+	wantsNew := string(r.id) == ">"
+	if wantsNew && r.noAck {
+		// Its entries are pending for a moment, under a name that keeps them apart from those which the consumer is to acknowledge.
+		r.Consumer = fmt.Sprintf("noack-%x", xxh3.HashString(r.Consumer))
+	}
+	own := feed.Selection{To: feed.LastID, Count: r.Count, Holder: r.Consumer}
 	if !wantsNew {
 		if own.From, err = parseBound(append([]byte("("), r.id...), +1); err != nil {
 			return err

@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Entries say what was
 true when they were written; [docs/](../docs) says what is true now. "The brief" is the statement of needs from which the project began.
+An "independent" check, review or audit was made by a language model that had not written the code in question.
 
 | Release 0.5.0 | |
 |---|---|
@@ -363,7 +364,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 ## The bugs of 47501fc
 
 Independent reviews and [an audit](audit-of-47501fc.md) found these. W is for lost data and wrong answers, S for stops and holes in security, R for other broken promises, T for tests that failed now and then,
-and U and A for what had only been suspected or admitted. [A later audit](audit-after-the-first-fixes.md) checks the first fixes, and has their cost in speed, and others [the second](audit-of-the-second-fixes.md) and [the third](audit-of-the-third-fixes.md). [The final audit](final-audit.md) has a result for each promise. Independent testers found those from W15, S21 and R12 on. The README lists [what is still open](../README.md#known-issues), which is more than is marked here.
+and U and A for what had only been suspected or admitted. [A later audit](audit-after-the-first-fixes.md) checks the first fixes, and has their cost in speed, and others [the second](audit-of-the-second-fixes.md) and [the third](audit-of-the-third-fixes.md). [The final audit](final-audit.md) has a result for each promise. Independent checks found those from W15, S21 and R12 on. The README lists [what is still open](../README.md#known-issues), which is more than is marked here.
 
 | | |
 |---|---|

@@ -19,7 +19,7 @@ kept an honest first login out (`gateway.TestKnownA16GuessesFromEverNewAddresses
 - A second try waited behind all the first guesses. Now addresses whose last try failed take turns with the rest. That alone let the honest caller in in five runs of eight, after 3 to 6 s, and never beside 1,000 guesses a second.
 
 With both, it was in after 1.2 s, at its first or second try, in four runs of four. When each guessing address also tried twice, it took 8 and 21 tries, and 2.1 and 3.4 s.
-An independent tester then measured it on a real gateway, where the limits on guesses and on strangers come first. A login took two or three tries beside 400 to 600 guesses a second, three to eight beside 1,000, and 13 beside 2,000. Before the change it took up to 18 at 600, and 24 at 1,000.
+An independent check then measured it on a real gateway, where the limits on guesses and on strangers come first. A login took two or three tries beside 400 to 600 guesses a second, three to eight beside 1,000, and 13 beside 2,000. Before the change it took up to 18 at 600, and 24 at 1,000.
 `gateway.TestGuessesFromEverNewAddressesDoNotKeepASecondTryOut` fails without either. The cost is that beside a guesser that keeps trying, new addresses have half of the gateway's questions.
 
 **The first try can still be refused, and no order of asking can cure that.** Until the cluster has been asked, it looks the same as a first guess. Only about 70 of those that come together can be asked about in time, and asking faster is guessing faster.

@@ -1,8 +1,8 @@
 # The audit of the third fixes
 
-Independent testers attacked 6d77daa on real processes, each with a load and a checker of its own. Others then read each fix, and tried to break it. All runs were on a few cores of one machine, beside other work.
+Independent checks attacked 6d77daa on real processes, each with a load and a checker of its own. Others then read each fix, and tried to break it. All runs were on a few cores of one machine, beside other work.
 
-## What the testers found
+## What the checks found
 
 | Part | What was checked | Found |
 |---|---|---|
@@ -12,7 +12,7 @@ Independent testers attacked 6d77daa on real processes, each with a load and a c
 
 The loads showed no lost write or stale read, but for W18's pipelines. The other finds came from reading the code for a way in, and then taking it.
 
-**Most first fixes were broken by their tester.** Those of W17, W18, S21, S22, R2, S3 and U3 needed a second or third version, and that of W5 a fifth. Each file says how.
+**Most first fixes were broken by their check.** Those of W17, W18, S21, S22, R2, S3 and U3 needed a second or third version, and that of W5 a fifth. Each file says how.
 
 ## The audit
 
@@ -26,7 +26,7 @@ Each reached every promise. As before, B3 held only but for a stock client's own
 
 ## Other fault tests that failed on the way
 
-- Two of the core tester's runs left an ensemble down on nearly full disks, after restarts and a wipe. By the logs that is [A13](a13-no-room-for-a-second-copy.md), which is open.
+- Two of the core check's runs left an ensemble down on nearly full disks, after restarts and a wipe. By the logs that is [A13](a13-no-room-for-a-second-copy.md), which is open.
 - `sim.TestHardships` failed for seeds 61300181 ([S2](s02-elections-on-slow-disks.md), since fixed) and 61302123 ([S3](s03-leader-that-cannot-repair.md), open).
 - `sim.TestSeeds` failed for seed 2027724455, of 30,000 at f70fe91 ([R7](r07-stuck-leader-gives-way-late.md), open).
 - In full runs of the tests, `operate.TestGrowAndShrink` failed once ([T12](t12-recorded-before-it-runs.md), fixed), and `fleet.TestARollingRestartFailsNoRequest` once ([T4](t04-starved-clients.md), open).

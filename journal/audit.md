@@ -451,7 +451,7 @@ stock client libraries, most of the string and bit commands, loads above about 7
 
 ## Repeated after the last fixes to elections
 
-Another independent auditor ran the same harness, unchanged, at 9765b18, with the same seeds and the two longest runs cut from 270 s to 220.
+Another independent audit ran the same harness, unchanged, at 9765b18, with the same seeds and the two longest runs cut from 270 s to 220.
 **No answer was wrong and no history was undecided. Six runs passed, and one failed** because a signal from outside killed a node.
 
 | Nodes, ensembles | Episodes | Requests | Writes with unknown outcome | Result |
@@ -474,7 +474,7 @@ so these runs cannot say whether the load or the fixes made the difference.
 
 ## After the fixes to Lua, moves and sharing, and after the new rules of leadership
 
-An independent auditor wrote a new harness from the documents alone, and a second ran it again at 00e3daf. It covers scripts, watched transactions through gateways, moves beside a dead machine,
+An independent audit wrote a new harness from the documents alone, and a second ran it again at 00e3daf. It covers scripts, watched transactions through gateways, moves beside a dead machine,
 `--resume-after`, old disks, expiring holds and greedy clients, on up to seven nodes. **No answer was wrong,** and the checker rejected all 19 planted errors both times.
 
 | Commit | Requests | Episodes | Failed |
@@ -482,19 +482,19 @@ An independent auditor wrote a new harness from the documents alone, and a secon
 | 4e3d361 | 40.2 million | 46 | 5: a flood of 1 MiB writes on four cores, and two mistakes of the harness |
 | 00e3daf | 15.8 million | 20 | 2: that flood |
 
-In the flood, leaders were elected again and other clients' requests failed, which [security.md](../docs/security.md#one-client-among-many) says does not happen. On twelve cores it did not. The first auditor also found that `status`
+In the flood, leaders were elected again and other clients' requests failed, which [security.md](../docs/security.md#one-client-among-many) says does not happen. On twelve cores it did not. The first audit also found that `status`
 misleads in a partition. Both are listed as [known gaps](../docs/guarantees.md#known-gaps). At 00e3daf the longest outage was 0.66 s with a minority killed, frozen or cut off, and 0.62 s during moves with faults, on a busy machine.
 
 Not tested: loss of unsynced data, wrong clocks, delay and lost packets, damaged or full disks, TLS, subscribers, backups, the Go client and stock clients. One change to the protocol came after the second run: a stuck leader stops when its node resigns.
 
 ## Repeated after the last changes to the rules of leadership
 
-Three more independent auditors ran that harness unchanged, once each. **No answer was wrong, and every run failed on time, under the flood of 1 MiB writes.**
+Three more independent audits ran that harness unchanged, once each. **No answer was wrong, and every run failed on time, under the flood of 1 MiB writes.**
 
 | Commit | Requests | Other clients' requests refused | Gateway replies over 1.5 s: others', the flooder's | Note |
 |---|--:|--:|---|---|
 | f6e1ef1 | 15.5 million | 3,143 | 787, 341 | Other tests overloaded the machine. Three holds also ended about 0.2 s late, and 61 timeouts came late. |
-| 0d0e1a5 | 15.4 million | 0 | 0, 32 | One of 19 planted errors was missed. The auditor found that it had left the history legal. |
+| 0d0e1a5 | 15.4 million | 0 | 0, 32 | One of 19 planted errors was missed. The audit found that it had left the history legal. |
 | f7cf0a2 | 15.7 million | 0 | 0, 25 | Five scripts of other clients failed during floods. |
 
 The flooder waited for up to 5.9 s, against 3.1 at 00e3daf. At f7cf0a2 the longest outage was 0.46 s with one node killed, and 0.94 s with two cut off, against 0.57 before; each is one run. The same things were not tested.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A hold that came and went while an auditor restarted left no trace, and in an earlier trial 497 of 1,000 resales came through the outbox before their release. The protocol has no log, and a watch skips states. The aims were a cost under 15% of the peak of orders and 10% of their p99, a reader under 100 ms behind, and a catch-up of 500,000 entries a second.
+A hold that came and went while an auditing program restarted left no trace, and in an earlier trial 497 of 1,000 resales came through the outbox before their release. The protocol has no log, and a watch skips states. The aims were a cost under 15% of the peak of orders and 10% of their p99, a reader under 100 ms behind, and a catch-up of 500,000 entries a second.
 
 Only the chosen design was built. The other options below were rejected on paper, and their figures are estimates.
 

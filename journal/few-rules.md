@@ -107,7 +107,7 @@ then took 43 to 129 ms, and caused 51 elections with half a lease of grace. So o
 
 ## The count
 
-An independent reviewer counted as before, at the first version: **57 mechanisms for 70, 30 of them dampers for 39, and 104 constants for 133.** The goals were 40 and 80. A second reviewer counted 58, 29 and 107 at 155c8af.
+An independent review counted as before, at the first version: **57 mechanisms for 70, 30 of them dampers for 39, and 104 constants for 133.** The goals were 40 and 80. A second review counted 58, 29 and 107 at 155c8af.
 Since then two ways of leaving a source have become one, and the norm has gained a memory. The page has 28 rules, because each holds about two mechanisms. The client has 11 of the 57. We tried to simplify two of its rules, and put both back:
 
 - A fixed breadth of search, in place of eagerness and its limiter, sent more polls than `client.TestFrozenLeader` allows.
@@ -126,7 +126,7 @@ To see what else could go, we switched eleven mechanisms off, one at a time, and
 
 So we found no way to 40 that keeps the outcomes which the tests demand.
 
-From the page alone, the second reviewer predicted six faults, two of them with a time that was off by 0.1 s. The first predicted four of five. The fifth, a deaf leader that is set aside as it heals, showed a rule that the page had left out.
+From the page alone, the second review predicted six faults, two of them with a time that was off by 0.1 s. The first predicted four of five. The fifth, a deaf leader that is set aside as it heals, showed a rule that the page had left out.
 
 ## What reviews and seeds found
 

@@ -1,19 +1,19 @@
 # The final audit
 
-Independent testers attacked 115c14e on real processes, and between them read the whole change since 47501fc, but for the simulator and the test workloads. Others then tried to break each fix.
+Independent checks attacked 115c14e on real processes, and between them read the whole change since 47501fc, but for the simulator and the test workloads. Others then tried to break each fix.
 After all but the last two fixes, the audit was run again. **It found no lost write and no wrong answer but the documented one of [W13](w13-late-holds.md), and it broke P64 once.** The open bugs still break 26 of the 103 promises,
 nearly all by routes that the audit does not take. The README [lists them](../docs/known-issues.md), and [the last table](#the-result-for-each-promise) says which promise each one breaks.
 
-## What the testers found
+## What the checks found
 
 | Part | What was checked | Found |
 |---|---|---|
-| The core, and every promise | 11 million requests of the audit, and 2.2 million transactions of the tester's own under 2,407 faults and commands | [R15](r15-shutdown-with-a-long-lease.md) |
+| The core, and every promise | 11 million requests of the audit, and 2.2 million transactions of the check's own under 2,407 faults and commands | [R15](r15-shutdown-with-a-long-lease.md) |
 | Clients and connectors | 640,000 mixed requests under 87 faults, 53,573 replies compared with Redis's, and the examples under 3,703 cuts | [R16](r16-watches-left-on-a-node.md) |
 | The operator's tools | 99 disasters, 14 upgrades, and the runbooks followed literally | [W21](w21-a-second-init.md), [S24](s24-authority-overwritten.md), [R14](r14-status-ok-without-commits.md), [R17](r17-news-from-a-stalled-node.md), [R18](r18-restore-over-a-slow-link.md), more of S22 and S23, and W24 |
 | A review of the rest of the change | every changed line of the nodes, and 19 disasters during moves | R21, and that an authority of one's own gets no passwords, which [security.md](../docs/security.md) now says |
 
-The fixes of W5, W17, W21, W24 and R18 were each broken by a tester, and mended. One of R7 was broken, and undone. Each file says how.
+The fixes of W5, W17, W21, W24 and R18 were each broken by a check, and mended. One of R7 was broken, and undone. Each file says how.
 
 ## The runs after the last fixes
 
@@ -68,7 +68,7 @@ The hold p99 and the rebalance look worse than at 47501fc. There are too few run
 
 The promises are those of the [frozen list](../lab/audit/promises.md). "Held" means that none of the five runs broke it, and brackets say where only a part was checked. The last column names the open bugs, each of which has a test that shows it.
 
-| | Promise | In the last audit | Broken by the testers, and since fixed | Still broken by |
+| | Promise | In the last audit | Broken by the checks, and since fixed | Still broken by |
 |---|---|---|---|---|
 | B1 | acknowledged writes survive a minority | held | | W1, W3, W21 |
 | B2 | linearizable, no seat twice | held | | W1, W3, W14, W21 |

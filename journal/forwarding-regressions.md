@@ -1,6 +1,6 @@
 # Three requests that a redirect had served, and forwarding did not
 
-Independent testers suspected these from reading [the forwarding](steering.md). Each lasted until the client was redirected.
+Independent checks suspected these from reading [the forwarding](steering.md). Each lasted until the client was redirected.
 
 | What went wrong | The cause | The fix | Its test |
 |---|---|---|---|

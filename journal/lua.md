@@ -110,7 +110,7 @@ The target for the last two is 2. The script's own cost there was 24 to 26 µs b
 
 ## An independent review
 
-The reviewer wrote a second generator from the documents alone, before reading the interpreter or our grammar. It is not in the repository. Its programs went to a
+The review wrote a second generator from the documents alone, before reading the interpreter or our grammar. It is not in the repository. Its programs went to a
 real cluster through a gateway, in both protocols, and some called commands on real keys. Of 800,000, 89% ran to their end, and 244 passed one of our limits and were not compared.
 
 What the documents already listed aside, four things differed: `'nan(1)'` as a number, a fault of C's `%#g`, an empty error, and in one program the sign of a zero. None is worth

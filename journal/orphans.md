@@ -34,7 +34,7 @@ Its catch is that a socket which the gateway itself closes leaves the set, so th
 
 ## A hang-up that is stuck
 
-An independent tester had redis-py time out on a pipeline of a megabyte, through a gateway on its own machine. The gateway had stopped reading, so the FIN waited in the client's kernel behind data that could not be sent. A read said that the seat was free, and the write landed afterwards.
+An independent check had redis-py time out on a pipeline of a megabyte, through a gateway on its own machine. The gateway had stopped reading, so the FIN waited in the client's kernel behind data that could not be sent. A read said that the seat was free, and the write landed afterwards.
 
 | Option | |
 |---|---|

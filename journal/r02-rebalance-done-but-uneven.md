@@ -15,7 +15,7 @@ to move long after anybody asked, and when the settings are written, as by a can
 At first a new leader of the root did not know of the interruption. Now the node's record says that it is awaited, and a new leader starts the ten minutes again
 (`root.TestANewRootLeaderResumesARebalance`, which used to be expected to fail, and `sim.TestANewRootLeaderResumesARebalanceWhenTheNodeIsBack`, which catches the planted bug `new-root-leader-awaits-nobody`).
 
-An independent tester found that the root waited only for a node that was down, and by its id. A new node that lost large packets for 16 s kept 1 to 54 of its 213 peers, and `--wait` exited 0. One that came back with an empty disk got none.
+An independent check found that the root waited only for a node that was down, and by its id. A new node that lost large packets for 16 s kept 1 to 54 of its 213 peers, and `--wait` exited 0. One that came back with an empty disk got none.
 The root now waits for the machine, by its name, whether it is down, lost, or avoided because a move stood still. `--wait` counts by name too, and fails if moves stood still. The tests are
 `sim.TestARebalanceWhoseMovesStoodStillIsTriedAgainUnlessCancelled`, which catches the planted bug `stalled-rebalance-dropped`, `root.TestARebalanceGoesOnWhenTheNodeIsBackWithAnEmptyDisk` and `operate.TestARebalanceFailsIfNoDataGetsThroughToTheNewNode`.
 
@@ -25,7 +25,7 @@ The root now waits for the machine, by its name, whether it is down, lost, or av
 
 **Cost.** `rebalance --wait` asks for one status first. Peers may start to move again up to ten minutes after a rebalance seemed to have ended, or after the last change of the root's leader in that time. While a link stays bad, the moves are tried about every 45 s until they are cancelled, as those of a drain are. A node's record has one more bit, in layout 5 of the disk.
 
-**Moves that are called off as they are planned.** Another independent tester ran `rebalance --wait` again while the root was still avoiding the new node. The plan was then empty, so the command said "already even" or "Done." of a node with no peers.
+**Moves that are called off as they are planned.** Another independent check ran `rebalance --wait` again while the root was still avoiding the new node. The plan was then empty, so the command said "already even" or "Done." of a node with no peers.
 It now fails whenever the root is keeping moves back from a node that is up. `operate.TestARebalanceFailsIfNoDataGetsThroughToTheNewNode` runs it twice, and fails without that. So it also fails for up to 34 s after the link has been mended.
 
 **A new node that is declared lost meanwhile.** The command said "Done." though nothing had moved, because it looked only at the nodes that were still active. It now fails, and names the node, if one that was to get peers is lost or removed at the end

@@ -31,9 +31,9 @@ We also tried objecting as soon as a probe has passed, if the leader says that n
 That keeps the promise in no more cases, and gives up the wait that tells a hiccup from a fault, so it was not kept.
 
 **After congestion.** Seed 2027724455 of `TestSeeds` passes the bound with quick disks: the followers begin to probe four leases late. Their links had lagged a little earlier, and a node whose links are congested
-after a probe pauses its probes for eight leases, whatever the cause ([S1](s01-aside-candidates.md)). An independent tester showed the same on real processes: the next leader came after 2.7 s instead of 1 s.
+after a probe pauses its probes for eight leases, whatever the cause ([S1](s01-aside-candidates.md)). An independent check showed the same on real processes: the next leader came after 2.7 s instead of 1 s.
 
-We tried a first pause of two leases, and eight only if the congestion came back with later probes. That mended the seed. But the tester showed that congestion of 5 s or more still led to the long pause, in one case where it had not before.
+We tried a first pause of two leases, and eight only if the congestion came back with later probes. That mended the seed. But the check showed that congestion of 5 s or more still led to the long pause, in one case where it had not before.
 And it made S1's thin links worse: 15 simulated runs of 50 took too few writes, against 6. So it was undone. `sim.TestKnownR7ASeedInWhichAStuckLeaderGivesWayLate` is expected to fail.
 
 **On real processes,** `go test -tags bounds ./test/bounds` now guards the 2 s, and the 3 s of [R6](r06-slow-nodes-found-by-chance.md). In twelve runs each on a busy machine, a leader whose data was cut had a successor

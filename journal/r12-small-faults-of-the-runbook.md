@@ -1,6 +1,6 @@
 # R12: small faults of the runbook
 
-An independent tester found these by following [operations.md](../docs/operations.md). None lost anything, and their fixes cost nothing.
+An independent check found these by following [operations.md](../docs/operations.md). None lost anything, and their fixes cost nothing.
 
 **A rehearsal failed in the runbook's own shell.** `tutti dev --restore` passed `TUTTI_CA` and the password on to the commands that it runs, which then spoke TLS to its plain nodes. It now leaves them out.
 `operate.TestARehearsalIgnoresTheCredentialsOfTheOperatorsShell` fails without that.

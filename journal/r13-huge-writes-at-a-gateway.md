@@ -1,10 +1,10 @@
 # R13: the largest writes timed out at an idle gateway
 
-**How it showed.** An independent tester sent twelve `MSET`s of 7 MiB, one after another, to an idle cluster. Through a gateway nine got `TIMEOUT` and did not apply. Straight to the leader all succeeded. 47501fc does it too.
+**How it showed.** An independent check sent twelve `MSET`s of 7 MiB, one after another, to an idle cluster. Through a gateway nine got `TIMEOUT` and did not apply. Straight to the leader all succeeded. 47501fc does it too.
 
 **Cause.** Writes of that size are spaced out, to about one a second. A gateway's write has 200 ms in which to start, so it was late when its turn came, and was refused. But it had used up the turn, and its repeat waited just as long.
 
-**Fix.** A write that is late when its turn comes gives the turn back. The tester's script then had no failure in 36 writes.
+**Fix.** A write that is late when its turn comes gives the turn back. The check's script then had no failure in 36 writes.
 
 **Test.** `resp.TestAHugeWriteThatIsLateDoesNotDelayItsRepeat` fails without the fix.
 

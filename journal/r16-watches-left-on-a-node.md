@@ -4,7 +4,7 @@ ioredis is [now refused](kept-watches.md) at its defaults. Only the second fault
 
 ## How it showed
 
-An independent tester ran ioredis's cluster client straight on the nodes, and found two faults. 47501fc has both, and a Redis 7 cluster has neither. A gateway is not affected, since it is one node that never redirects.
+An independent check ran ioredis's cluster client straight on the nodes, and found two faults. 47501fc has both, and a Redis 7 cluster has neither. A gateway is not affected, since it is one node that never redirects.
 Nothing that was acknowledged is lost, and every reply is true.
 
 1. **A transaction that has no `WATCH` gets null, and writes nothing.** A leader had moved, so the old one redirected a `WATCH`. The library followed that unseen, and its transaction succeeded at the new leader.

@@ -1,6 +1,6 @@
 # R17: commands kept to a node whose disk had stalled
 
-**How it showed.** An independent tester froze the disk of the first node in `--addr`. `tutti remove` then waited for ever for a removal that had finished, and `status` showed the cluster as it had been. Nothing was lost.
+**How it showed.** An independent check froze the disk of the first node in `--addr`. `tutti remove` then waited for ever for a removal that had finished, and `status` showed the cluster as it had been. Nothing was lost.
 
 **Cause.** Such a node takes in no metadata, but it still answers, and the commands kept to the first node that did.
 

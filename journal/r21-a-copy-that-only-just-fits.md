@@ -1,6 +1,6 @@
 # R21: a copy that only just fits is called off, and begun again
 
-**How it showed.** An independent tester filled five disks of 96 MiB with 400 KB values in two ensembles, until growth was refused, and then emptied one disk. Its node copied the keys, deleted them and began again, for 40 s in one run of two, and for three minutes in another.
+**How it showed.** An independent check filled five disks of 96 MiB with 400 KB values in two ensembles, until growth was refused, and then emptied one disk. Its node copied the keys, deleted them and began again, for 40 s in one run of two, and for three minutes in another.
 47501fc did so too. Nothing was lost, and both ensembles served on four peers. The node healed in one run each with disks 90% full, with 16 ensembles, with 40 KB values, and with disks of 256 MiB.
 
 **The cause.** Three more runs logged each change in the node's room. All healed, but in two the node was overfull for moments near the end of its copy. The keys took about 63 MiB, and the tables up to 69 MiB while checkpoints awaited their compaction.

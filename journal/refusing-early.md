@@ -122,7 +122,7 @@ A gap longer than the short queue still ends the limit, or a client that sends b
 In the benchmark itself, with its first second, mostly reads got 88 and 102% of the peak, half writes 132 and 165%, and the hot key 135%. They left 578 and 5,323 writes unknown, 7,757 and 15,083, and none. A refusal's p99 was 87 to 614 ms.
 **We guessed** that the window's 512 spare calls were what stayed unknown. With 16 during a flood, half writes left 6,228 to 29,604, so that was not kept. We later counted them: over 99% came in the first second. Of those, 71% were first attempts, mostly sent with 150 to 350 ms left, and the rest were retries.
 
-## Three faults that an independent tester found
+## Three faults that an independent check found
 
 | Fault | Mechanism | Change |
 |---|---|---|

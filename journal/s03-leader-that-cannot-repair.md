@@ -34,7 +34,7 @@ Only the follower knows why it is not fit, so one that may not stand in reports 
 - Probes that took answers from unproven members set a sound leader aside for a follower's fault, although those members had acknowledged its write too. Such a leader now asks for no such probes
   (`sim.TestASoundLeaderThatWithdrawsIsNotSetAsideForAFollowersFault`; `withdrawal-blames-the-leader`).
 
-An independent tester then let probes reach a member, and nothing over 20,000 bytes. Every follower seemed able to repair it and none was, so the lead went round for ever. With stand-ins that happened among full nodes too, where it had stood still before.
+An independent check then let probes reach a member, and nothing over 20,000 bytes. Every follower seemed able to repair it and none was, so the lead went round for ever. With stand-ins that happened among full nodes too, where it had stood still before.
 Larger probes would cure only that one fault. Instead, a peer that has led and left a member stranded does not offer itself again for 90 s, and for twice as long after each further failure
 (`sim.TestTheLeadComesToRestIfNoHeirRepairsTheMemberEither` and `sim.TestAnHeirThatFailedTriesAgainAfterAPauseOrAReboot`; `failed-heir-…`).
 
@@ -49,13 +49,13 @@ Larger probes would cure only that one fault. Instead, a peer that has led and l
 - A stranded member waits if no follower may even stand in (`sim.TestKnownS3AStrandedMemberWaitsIfNoFollowerMayStandIn`). As a leader, one that is overfull could not sit writes out, one without the time would refuse holds,
   and one that is set aside would break the promise that slow nodes do not lead. Each is worse than the wait, during which the ensemble serves.
 
-**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. Later fixes of W5, R2 and A14 raised it to 6, once an independent tester had shown that their messages were misread without that, and a further fix of W5 to 7. This fix leaves the disk's format unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
+**Cost.** The peer protocol's version goes from 4 to 5, so **upgrading from 47501fc needs all nodes stopped together**. Later fixes of W5, R2 and A14 raised it to 6, once an independent check had shown that their messages were misread without that, and a further fix of W5 to 7. This fix leaves the disk's format unchanged. A leader that withdraws and stays needs a new epoch, which takes as long as a handover.
 A reboot beside a bad link costs two handovers in each
 ensemble concerned. If probes pass and no follower can repair the member, it costs up to two for each follower, and as many again after each pause. If only such a follower's link is then mended, the member waits for the pause to end, 24 minutes at most.
 Large writes, and all writes while a member is missing, cost one more lookup for each key.
 A node that is full or draining may lead for the length of a repair, up to 90 s at a time.
 
-An independent tester measured what the heirs' pause costs. After a fault of 30 s, with every link but the leader's mended, the member stayed behind for 67 to 82 s more, where it had taken 1 to 3 s. A lead that goes round for ever is worse, so the pause stays.
+An independent check measured what the heirs' pause costs. After a fault of 30 s, with every link but the leader's mended, the member stayed behind for 67 to 82 s more, where it had taken 1 to 3 s. A lead that goes round for ever is worse, so the pause stays.
 
 ## An early end to the pause
 

@@ -1,10 +1,10 @@
 # S21: a wrong clock on the operator's machine made a backup useless
 
-**How it showed.** An independent tester ran `tutti backup` with a clock that was one or eight hours ahead. Every node's clock was right. The backup was "Saved" and "whole", but a restore was refused until that time had come, with the advice to change the nodes' clocks.
+**How it showed.** An independent check ran `tutti backup` with a clock that was one or eight hours ahead. Every node's clock was right. The backup was "Saved" and "whole", but a restore was refused until that time had come, with the advice to change the nodes' clocks.
 
 **Cause.** A restore refuses nodes whose clocks are before the backup, since [versions start from the time of day](backup.md#versions-that-nobody-has-used). The backup's time came from one clock, about which nothing is assumed.
 
-**Fix.** A backup now takes its times from the fleet. At first it asked one node, and a second tester showed that one which had restarted beyond a cut sent it back to its own clock. It now asks all, until one knows. The refusal names both times, and says to leave clocks that are right alone.
+**Fix.** A backup now takes its times from the fleet. At first it asked one node, and a second check showed that one which had restarted beyond a cut sent it back to its own clock. It now asks all, until one knows. The refusal names both times, and says to leave clocks that are right alone.
 Dropping the check would have let older backups through too, but it is what stops a restore onto new machines whose clocks have never been set.
 
 **Test.** `operate.TestTheOperatorsClockDoesNotKeepABackupFromBeingRestored` fails without the fix. `admin.TestABackupFindsTheTimeThoughItsFirstNodeHasNone` was seen to fail when only the first node is asked.

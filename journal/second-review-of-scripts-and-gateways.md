@@ -1,6 +1,6 @@
 # An independent review of scripts and gateways
 
-A reviewer who wrote none of it read the Lua sandbox, the gateway, the Go client under it and the bounds on strangers, in order to break them.
+An independent review read the Lua sandbox, the gateway, the Go client under it and the bounds on strangers, in order to break them.
 Figures are from single runs of three nodes and a gateway on four cores of a machine whose load average was about 100.
 
 ## Found and fixed

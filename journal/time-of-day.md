@@ -56,7 +56,7 @@ On real processes, `tutti scenario idle --nodes 200 --quiet 40s` on four cores. 
 that fleet to lose the time. It did not, since a node in a hurry also tries recent instants, for which it has fewer samples; but it stayed in a hurry for ever. Crossed bounds now allow all that is between them.
 
 A census also took the middle of the clocks however far apart they were, here and in 89a749d. In a fleet of odd size that is one clock, whose bounds are narrow. That is within the assumption's letter, but the guarantees promised a refusal,
-and an independent tester who scattered five clocks over two years saw a date an hour ahead end at once. Half of the roster must now be near the bounds. It is half and not most, so that both sides of an even split can still count.
+and an independent check that scattered five clocks over two years saw a date an hour ahead end at once. Half of the roster must now be near the bounds. It is half and not most, so that both sides of an even split can still count.
 Nearness is generous (250 ms), so that loose clocks still agree. A census from fewer than half the fleet's right clocks, which could succeed by luck, no longer does.
 
 **Other uses of the time.** Giving up lost data and founding the root again take their generation from the fleet's time, and wait for it. A restore has no fleet yet, so it takes the

@@ -13,8 +13,8 @@ could have had the backup's connections closed, as the oldest of their address.
 **Tests.** `operate.TestReadersThatStallDoNotDelayABackupWithTheAdminPassword`, `admin.TestReadersAtAnyAddressesKeepNoBackupWithTheAdminPasswordWaiting`, `admit.TestAFloodWithOnePasswordTakesNoPlaceOfAnotherAtItsAddress`,
 `operate.TestReadersThatStallDoNotKeepABackupWaiting` and `admin.TestReadersAtOtherAddressesKeepNoBackupWaiting`.
 
-An independent tester still made such a backup give up, with readers at 300 addresses. Each had one connection and the backup had eight, so a full port closed the backup's. An admin's connections are now closed last
-(`admit.TestACrowdOfReadersTakesNoPlaceOfAnAdminThatHasMore`). Another tester then pushed out every reader with 300 idle connections of an admin, so that holds only up to 40 (`admit.TestAnAdminWithVeryManyConnectionsPaysForThem`).
+An independent check still made such a backup give up, with readers at 300 addresses. Each had one connection and the backup had eight, so a full port closed the backup's. An admin's connections are now closed last
+(`admit.TestACrowdOfReadersTakesNoPlaceOfAnAdminThatHasMore`). Another check then pushed out every reader with 300 idle connections of an admin, so that holds only up to 40 (`admit.TestAnAdminWithVeryManyConnectionsPaysForThem`).
 
 **What remains.** A client with the read password can still delay a backup that lacks the admin password, from the backup's own address or from eight others, by reading steadily but slowly, or with hundreds of connections. Its requests are the same as those of a
 backup over a slow link, for which that password is enough. Any rule that dropped them sooner would drop such a backup, and any that gave them all places would leave the snapshots unbounded. `operate.TestKnownU3EnoughReadersThatStallDelayABackup` shows it.

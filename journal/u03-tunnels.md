@@ -19,7 +19,7 @@ A node cannot know whose the tunnelled connections are, so it now assumes the wo
 Nobody pays for a newcomer whose address has about as many places. Before, an address that called its own connections tunnelled could push out everybody else's tunnels
 (`resp.TestNobodyLosesAPlaceToAnAddressThatHasAsMany`).
 
-An independent tester showed that this had caused a new bug. A client with 12 connections called them tunnelled, and so made a "majority" together with an honest address. That one fell from 57 connections to 13, since those that it had lost
+An independent check showed that this had caused a new bug. A client with 12 connections called them tunnelled, and so made a "majority" together with an honest address. That one fell from 57 connections to 13, since those that it had lost
 went on counting until they had ended. A newcomer's own tunnelled connections now count against nobody, and a lost place stops counting at once
 (`resp.TestAClientCannotMakeAnotherPayByCallingItsOwnConnectionsTunnelled` and `resp.TestAnAddressDoesNotPayTwiceForAPlaceThatItHasLost`).
 

@@ -33,20 +33,20 @@ If there are no other clocks, it waits to hear every node, since any that has bo
 used to be expected to fail, and `sim.TestOutvotedClocksDoNotWinByAPowerCutThatDestroysTheOthers`. They catch the planted bugs `outvoted-clocks-not-saved`, `doubt-not-passed-on` and `outvoted-clocks-do-not-wait`.
 This file once argued that the second could not be fixed, because the rest see just what they would if the outvoted clocks had been set right during the outage, and the others had gone wrong. That is so, but they can refuse in both cases.
 
-An independent tester then sold ten holds of 30 minutes twice on real processes, in two ways. Both times the fleet had seen which clocks were wrong, and the lists did not say so. They named node ids, so a wrong clock was trusted again
+An independent check then sold ten holds of 30 minutes twice on real processes, in two ways. Both times the fleet had seen which clocks were wrong, and the lists did not say so. They named node ids, so a wrong clock was trusted again
 once its machine had a new disk. A node that joins under a former node's name now takes its place on the lists (`sim.TestAMachineWithAnEmptyDiskHasTheClockThatWasOutvoted`; `empty-disk-clears-a-clock`).
 
-The other way was a node that had been away, and kept to its old list. Two attempts to choose between lists failed, and each time a new tester showed that the attempt had caused a new bug. The first took the list with the latest time of day,
+The other way was a node that had been away, and kept to its old list. Two attempts to choose between lists failed, and each time a new check showed that the attempt had caused a new bug. The first took the list with the latest time of day,
 but a correction can set that back. The second preferred a list that gave cause for doubt, but that changes as nodes are declared lost one by one. The mistake was to choose at all. A node without bounds now keeps the lists that it hears of (64, and more only if none yet gives cause for doubt) until a later census,
 and a census must satisfy them all, so hearing more can only add doubt. `sim.TestEveryDiskHasASayInWhichClocksWereOutvoted`, `sim.TestAListFromBeforeACorrectionEndsNobodysDoubt` and `sim.TestAnOldListOfOutvotedClocksDoesNotDisplaceANewOne`
-are the three stories, with the planted bugs `stale-disk-names-the-outvoted` and `borrowed-list-replaces-own`. A fourth tester showed that the borrowed lists must be on disk too (`sim.TestABorrowedListOfOutvotedClocksOutlastsARestart`; `borrowed-list-not-saved`).
+are the three stories, with the planted bugs `stale-disk-names-the-outvoted` and `borrowed-list-replaces-own`. A fourth check showed that the borrowed lists must be on disk too (`sim.TestABorrowedListOfOutvotedClocksOutlastsARestart`; `borrowed-list-not-saved`).
 The price is that an old list can make survivors doubt without need. They then refuse holds until the clocks that are not on it agree (`sim.TestKnownW5AnOldListMakesTheRestDoubtWithoutNeed`, which is expected to fail).
 To end that, a node would have to choose between lists again.
 
-That tester also paused one survivor while the others were outvoted, and sold 2 to 5 of 10 holds twice. The paused node still had bounds, so it took no notice of the lists on the others' disks, and its own empty list, which had a date, displaced theirs, which had none.
+That check also paused one survivor while the others were outvoted, and sold 2 to 5 of 10 holds twice. The paused node still had bounds, so it took no notice of the lists on the others' disks, and its own empty list, which had a date, displaced theirs, which had none.
 But one thing is known of a list from a disk: it was made before that node started. So every node, with bounds or without, now keeps such lists until it knows of a census of the whole fleet at a later instant, and passes them on, up to eight in an answer, where it used to pass on one.
 Until then they bind it as its own list does. If the node's own census lacks a clock that any of them names, the clock stays outvoted. The tests are `sim.TestASurvivorThatWasPausedHeedsTheListsOfTheOthers`, which used to be expected to fail, and
-`wallclock.TestClocksOfABorrowedListStayOutvotedWhileTheyAreNotHeard`, and the planted bugs are `bounds-ignore-borrowed-lists` and `borrowed-for-ever`. The tester's case, on real processes, sold 3 holds twice just before the change, and none in three runs after it.
+`wallclock.TestClocksOfABorrowedListStayOutvotedWhileTheyAreNotHeard`, and the planted bugs are `bounds-ignore-borrowed-lists` and `borrowed-for-ever`. The check's case, on real processes, sold 3 holds twice just before the change, and none in three runs after it.
 
 An old list must not stop a correction, though. Only a removal makes a list half of the fleet, so such a list is older than any census of the present roster, and does not bind a node that knows of one. The first draft left a node alone with the old time,
 because nobody told it of a census that had outvoted no clock. A question now says whether the asker has borrowed lists (`sim.TestAnOldListDoesNotStopACorrection`; `old-list-stops-a-correction` and `empty-tally-not-told`).
@@ -68,14 +68,14 @@ Stories had missed something each time, so `wallclock` now has random histories 
 
 The last two rows were measured once, with variants of those tests. In the second and fourth rows the histories are not all the same ones: 5 and 11 are new.
 
-That change caused a new bug, which another independent tester found. Two nodes of five were left, and one had been down while the other's clock was outvoted. It came back, and being half of the fleet it took a census by itself.
+That change caused a new bug, which another independent check found. Two nodes of five were left, and one had been down while the other's clock was outvoted. It came back, and being half of the fleet it took a census by itself.
 Its tally, which is the list that a census gives, named nobody and was the latest, so it ended the other's list. When it stopped again, the other followed its own clock, and all ten holds were sold twice, in three runs of three.
 But a tally says nothing of a clock that it did not count. So it now says which it counted, and every other clock stays on every list, whoever holds the list and whenever it arrives. What is left of an older list is kept as a borrowed one.
-The tester's case now sells nothing twice, in three runs of three, and the case of the paused survivor still does not. The tests are `sim.TestANodeThatNeverHeardOfAListDoesNotEraseIt` (`tally-clears-uncounted-clocks`) and
+The check's case now sells nothing twice, in three runs of three, and the case of the paused survivor still does not. The tests are `sim.TestANodeThatNeverHeardOfAListDoesNotEraseIt` (`tally-clears-uncounted-clocks`) and
 `wallclock.TestATallyEndsNoListOfAClockThatItDidNotCount`. A fleet that had grown and shrunk again also had its old digest, so a node that was paused meanwhile took its tally for the later one. The digest now covers the roster's version
 (`wallclock.TestAFleetThatHasGrownAndShrunkHasAnotherRoster`).
 
-The tester's own random histories, which are not in the repository, leave a fleet in which half of the clocks or more are wrong, whether or not anybody saw that. So about half of them mislead any build.
+The check's own random histories, which are not in the repository, leave a fleet in which half of the clocks or more are wrong, whether or not anybody saw that. So about half of them mislead any build.
 
 | Of 20,000 such histories | 115c14e | With the new bug | Now |
 |---|---|---|---|
@@ -84,13 +84,13 @@ The tester's own random histories, which are not in the repository, leave a flee
 | With every clock set right, a fleet that has told a wrong time does not find the true one by itself | 284 | 240 | 318 |
 | The same, although no node ever told a wrong time | 0 | 0 | 0 |
 
-All 14 are down to one or two nodes when they go wrong, so that one clock is a census. (A later tester found 7 more in 8,000, against 125 that only 115c14e had, and two of those had four nodes left.) In 13, no list of the survivors named the wrong clock. At 115c14e they were saved by an old list that named the right clock, or they found the time
+All 14 are down to one or two nodes when they go wrong, so that one clock is a census. (A later check found 7 more in 8,000, against 125 that only 115c14e had, and two of those had four nodes left.) In 13, no list of the survivors named the wrong clock. At 115c14e they were saved by an old list that named the right clock, or they found the time
 a little sooner, and so saw the wrong one in time. In the last, the listed clock was the only one left, and had restarted. These belong to what remains, below. Going back would lose 349 histories to save those 14.
 The third row is a cost: lists now last longer, and can bind a fleet to a wrong time that it has already gone by. Its nodes must then be stopped together.
 
 **Tried, and dropped.**
 
-- Taking a tally only with more than half of the clocks, which was the tester's trial. It left 10 of the 38, but about twice as many fleets had to be stopped together.
+- Taking a tally only with more than half of the clocks, which was the check's trial. It left 10 of the 38, but about twice as many fleets had to be stopped together.
 - Letting a node drop its borrowed lists when another has a later census with a different time. It helped in one history of 18,000, and would let one misled node mislead the others.
 - Having a node that doubts refuse the time that another node knows, until its own census corroborates it. It then refuses the true time from a node that has kept running, and `sim.TestNodesThatRestartAfterARemovalRememberWhichClocksWereOutvoted` waits in vain.
   Nor would it prevent the harm: a node that sends a wrong time has already gone by it.
@@ -123,8 +123,8 @@ If it was the outvoted clocks that were right, a removal is not enough: the othe
 The lists on disk slow no ordinary restart or power cut, since they matter only once losses or removals have left the outvoted clocks as half of the fleet. Such a fleet, if all of it restarts, refuses holds until half of the
 other clocks are running and agree, or all of its nodes run and agree if there are no others. A node writes the lists when they change, at most once a second, and so never while all clocks are within 50 ms of each other. An answer with bounds is a byte longer again, and a node sends its borrowed lists, if it has any, until a later census of the whole fleet has counted their clocks: about 7 s after a restart, in a small one whose nodes all run.
 An answer with bounds also has a byte, and a bit for each node, to say which clocks were counted (peer protocol 7). While most nodes are recorded as lost there is no such census, so an old list spreads to every disk and stays there, where 115c14e dropped it.
-If it names half of the rest, and they restart while another clock is wrong, they refuse holds until that clock is set right. A tester saw that in two runs of two. It is the doubt without need that is described above, and is still open.
-The last tester found that doubt with right clocks too. They may be 100 ms apart, and a clock that is over 50 ms from the median is listed. With seven nodes at ±45 ms, planned removals, an old disk's return and a power cut 3 s later,
+If it names half of the rest, and they restart while another clock is wrong, they refuse holds until that clock is set right. A check saw that in two runs of two. It is the doubt without need that is described above, and is still open.
+The last check found that doubt with right clocks too. They may be 100 ms apart, and a clock that is over 50 ms from the median is listed. With seven nodes at ±45 ms, planned removals, an old disk's return and a power cut 3 s later,
 the rest refused holds until that node was started, in three runs of three, and in none at 115c14e (`sim.TestKnownW5AnOldListOfRightClocksMakesTheRestDoubt`). Listing only clocks that are 100 ms off would end that,
 but would let clocks that are really wrong by up to 150 ms win, and end holds early. So we kept the refusal. With such clocks among 300 nodes, an answer can have 10 KB instead of 3.
 The disk's layout is now 5. A disk of 47501fc, which has layout 4, is read and given the new number (`core.TestADiskOfTheLastLayoutIsReadAndRenumbered`), and that release then refuses it, and says why.

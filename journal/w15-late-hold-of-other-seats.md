@@ -1,6 +1,6 @@
 # W15: the box office gave away a seat that it had sold
 
-**How it showed.** An independent tester froze one of two web servers just after it had written Ann's wish for the two best seats. The other server held seats 10 and 11 for her. The hold ran out, and Bob bought seat 11.
+**How it showed.** An independent check froze one of two web servers just after it had written Ann's wish for the two best seats. The other server held seats 10 and 11 for her. The hold ran out, and Bob bought seat 11.
 The first server then woke, and held seats 9 and 10. When Ann's order was cancelled, Bob's seat was deleted with hers, and was sold again, in 7 trials of 9. It took holds of 2 or 8 s, since the woken request must still be within its 10 s.
 The store did as it was told throughout. 47501fc has the same code.
 

@@ -1,6 +1,6 @@
 # W21: `init` succeeded again on nodes that a cluster was looking for
 
-**How it showed.** An independent tester started three of five nodes without their volumes. They were the three in `--join` and `--addr`, and with the root down they could not join the other two.
+**How it showed.** An independent check started three of five nodes without their volumes. They were the three in `--join` and `--addr`, and with the root down they could not join the other two.
 `status` said only that they were waiting for `tutti init`. That command then made a second cluster, and a new gateway sold a seat again.
 
 **Cause.** The other two had come looking for the empty nodes, which remembered who had invited them. But they told neither `init` nor `status`.
@@ -13,7 +13,7 @@
 | is silent, and so may only be paused | is refused | goes on, since its first step is to stop the old cluster |
 | is empty too, and so may only lack its volume | is refused | goes on |
 
-The first version let `init` go on if the inviter was empty too, and a second tester sold a seat twice that way.
+The first version let `init` go on if the inviter was empty too, and a second check sold a seat twice that way.
 
 `status` at an invited node says not to run `init`, and gives the inviter's address. A member now greets a silent node about three times a second, and not every two seconds, so that the invitation comes soon after the node's start.
 

@@ -145,7 +145,7 @@ func deadlines(c *Cluster, w goClient) {
 	expect("P34", codeOf(x) == "TRYAGAIN" && v == "1", "a write past its deadline got %v, and the counter is %v", x, v)
 }
 
-// callBy is call for a connection that speaks in frames, as docs/commands.md describes them.
+// callBy is call for a connection that speaks in frames, as docs/wire.md describes them.
 func (c *conn) callBy(deadline int64, args ...string) any {
 	const hasTerms, replyHeader = 32, 9
 	body := encode(args)

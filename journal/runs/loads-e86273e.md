@@ -1,4 +1,4 @@
-# The gauge at e86273e
+# The standard loads at e86273e
 
 These were the current figures before [lanes](../lanes.md), lookups and [the first second's stall](../first-second.md). They are medians of five runs, in turn with 89a749d.
 

@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/mux"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 // Version numbers the writes of a key. It only grows, so it serves as a fencing token. Zero
@@ -230,7 +231,7 @@ func (c *Call) addKey(key string) {
 
 func addArg[S string | []byte](c *Call, arg S) {
 	c.argc++
-	c.request = appendBulk(c.request, arg)
+	c.request = wire.AppendBulk(c.request, arg)
 }
 
 func (c *Call) addNumber(n int64) {

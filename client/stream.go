@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
@@ -126,10 +127,7 @@ func (s *stream) send(args ...string) {
 	s.mu.Lock()
 	s.unsent = appendCommand(s.unsent, args...)
 	s.mu.Unlock()
-	select {
-	case s.work <- struct{}{}:
-	default:
-	}
+	wait.Wake(s.work)
 }
 
 // maxUnsent is room for some tens of thousands of waits.

@@ -14,11 +14,9 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/slot"
+	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
-
-// maxPrefixBytes is the length of the longest key.
-const maxPrefixBytes = 1 << 10
 
 // EventKind says what an Event reports.
 type EventKind uint8
@@ -118,8 +116,8 @@ func (c *Client) Watch(ctx context.Context, prefix string) iter.Seq2[Event, erro
 // called on any goroutine. If it refuses, it must see to it that ctx ends.
 func (c *Client) WatchWithin(ctx context.Context, prefix string, room func(more int) bool) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		if len(prefix) > maxPrefixBytes {
-			yield(Event{}, failure(ErrNotApplied, fmt.Errorf("a prefix may hold at most %d bytes", maxPrefixBytes)))
+		if len(prefix) > table.MaxKeyBytes {
+			yield(Event{}, failure(ErrNotApplied, fmt.Errorf("a prefix may hold at most %d bytes", table.MaxKeyBytes)))
 			return
 		}
 		life, cancel := context.WithCancel(ctx)

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/brightgate/tutti/internal/protocol/mux"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 const (
@@ -18,37 +19,17 @@ const (
 	keptBuffer = 256 << 10
 )
 
-func appendHeader(b []byte, mark byte, n int) []byte {
-	switch {
-	case n < 10:
-		return append(b, mark, byte('0'+n), '\r', '\n')
-	case n < 100:
-		return append(b, mark, byte('0'+n/10), byte('0'+n%10), '\r', '\n')
-	}
-	return append(strconv.AppendInt(append(b, mark), int64(n), 10), '\r', '\n')
-}
-
-func appendBulk[S string | []byte](b []byte, s S) []byte {
-	return append(append(appendHeader(b, '$', len(s)), s...), '\r', '\n')
-}
-
 func appendBulkNumber(b []byte, n int64) []byte {
 	if uint64(n) < 10 {
 		return append(b, '$', '1', '\r', '\n', byte('0'+n), '\r', '\n')
 	}
 	var digits [20]byte
-	return appendBulk(b, strconv.AppendInt(digits[:0], n, 10))
+	return wire.AppendBulk(b, strconv.AppendInt(digits[:0], n, 10))
 }
 
-func appendCommand(b []byte, args ...string) []byte {
-	b = appendHeader(b, '*', len(args))
-	for _, arg := range args {
-		b = appendBulk(b, arg)
-	}
-	return b
-}
+func appendCommand(b []byte, args ...string) []byte { return wire.AppendCommand(b, args) }
 
-// parser reads RESP2, and skips what nodes send in RESP3. After the first surprise it is bad and returns zeros; it is also short if
+// parser reads RESP2. After the first surprise it is bad and returns zeros; it is also short if
 // the surprise was the end of the input.
 type parser struct {
 	rest       []byte
@@ -144,17 +125,11 @@ func (p *parser) skip(depth int) {
 		p.bulk()
 	case mark == ':':
 		p.number(':')
-	case (mark == '*' || mark == '~') && depth < maxReplyDepth:
+	case mark == '*' && depth < maxReplyDepth:
 		for n := p.number(mark); n > 0 && !p.bad; n-- {
-			if !p.absentKey() {
-				p.skip(depth + 1)
-			}
-		}
-	case mark == '%' && depth < maxReplyDepth:
-		for n := 2 * p.number('%'); n > 0 && !p.bad; n-- {
 			p.skip(depth + 1)
 		}
-	case mark == '+' || mark == '-' || mark == '_' || mark == '#' || mark == ',':
+	case mark == '+' || mark == '-':
 		p.line()
 	default:
 		p.fail(false)

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
@@ -226,19 +224,13 @@ func (r *reception) hear(judge quorum.NodeID, w welcome) {
 func (s *Server) askWelcomes(ctx context.Context, r *reception, judges quorum.List) {
 	state := s.node.Load().Meta()
 	answers := make([]welcome, len(judges))
-	var group errgroup.Group
-	group.SetLimit(welcomeFanOut)
-	for i, id := range judges {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, 2*dialBackPatience(state))
-			defer cancel()
-			if err := s.peers().Call(ctx, state.Node(id).PeerAddr, peerWelcomePath, s.cfg.Self.ID, &answers[i]); err != nil {
-				answers[i] = welcome{Undialled: "asking it: " + err.Error(), unasked: true}
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // a failure is an answer
+	sideBySide(judges, welcomeFanOut, func(i int, id quorum.NodeID) {
+		ctx, cancel := context.WithTimeout(ctx, 2*dialBackPatience(state))
+		defer cancel()
+		if err := s.peers().Call(ctx, state.Node(id).PeerAddr, peerWelcomePath, s.cfg.Self.ID, &answers[i]); err != nil {
+			answers[i] = welcome{Undialled: "asking it: " + err.Error(), unasked: true}
+		}
+	})
 	for i, id := range judges {
 		r.hear(id, answers[i])
 	}

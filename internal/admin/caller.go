@@ -34,7 +34,7 @@ func (c caller) forRoot() *root.Caller {
 }
 
 // confirmCaller comes before a change that the root does not decide. Without the root, no node can tell whether a named user has been revoked.
-func confirmCaller(ctx context.Context, s *Server) error {
+func (s *Server) confirmCaller(ctx context.Context) error {
 	c := callerOf(ctx)
 	if c.forRoot() == nil {
 		return nil

@@ -278,17 +278,17 @@ func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 			return nil, err
 		}
 		c.Spared = append(c.Spared, spared.Without(c.Spared...)...)
-		if c.Census, err = takeCensus(ctx, s); err != nil {
+		if c.Census, err = s.takeCensus(ctx); err != nil {
 			return nil, err
 		}
 	}
 	if c.Verb == Open {
-		if err := (resolver{s}).beforeOpening(ctx); err != nil {
+		if err := s.beforeOpening(ctx); err != nil {
 			return nil, err
 		}
 	}
 	if c.Verb == Finalize {
-		if err := mayFinalize(ctx, s, c.Version); err != nil {
+		if err := s.mayFinalize(ctx, c.Version); err != nil {
 			return nil, err
 		}
 	}

@@ -69,9 +69,9 @@ func TestAVerdictLapsesOnItsWayToTheHome(t *testing.T) {
 		clock.now.Add(int64(time.Hour))
 		withDeadline(clock.read, mux).ServeHTTP(w, r)
 	})
-	s := resolver{&Server{cfg: Config{Peers: rpc.NewCaller(nil)}}}
+	s := &Server{cfg: Config{Peers: rpc.NewCaller(nil)}}
 	q := &inquest{ensembles: 1, leaders: map[quorum.EnsembleID]*meta.Node{0: {PeerAddr: home.HTTP()}}}
-	if err := s.deliver(t.Context(), q, participant.Verdict{Apply: true}); err == nil || err.Error() != errLapsed.Error() {
+	if err := s.deliverVerdict(t.Context(), q, participant.Verdict{Apply: true}); err == nil || err.Error() != errLapsed.Error() {
 		t.Errorf("a verdict that is an hour late gives %v", err)
 	}
 }

@@ -238,17 +238,24 @@ func (s *Server) gather(ctx context.Context, nodes []*meta.Node) map[quorum.Node
 
 // askOthers calls ask for each of some nodes but this one, for many at once.
 func (s *Server) askOthers(nodes []*meta.Node, ask func(n *meta.Node, timeout time.Duration)) {
-	var group errgroup.Group
-	group.SetLimit(gatherFanOut)
-	for _, n := range nodes {
+	sideBySide(nodes, gatherFanOut, func(_ int, n *meta.Node) {
 		if n.State != meta.Removed && n.ID != s.cfg.Self.ID {
-			group.Go(func() error {
-				ask(n, answerTimeout(n, len(nodes)))
-				return nil
-			})
+			ask(n, answerTimeout(n, len(nodes)))
 		}
+	})
+}
+
+// sideBySide calls ask for each of a list, for at most so many at once. Silence is an answer, so nothing fails.
+func sideBySide[T any](all []T, atOnce int, ask func(int, T)) {
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i, one := range all {
+		group.Go(func() error {
+			ask(i, one)
+			return nil
+		})
 	}
-	_ = group.Wait() // silence is an answer, not an error
+	_ = group.Wait()
 }
 
 // answerTimeout is how long one node has to answer, when so many are asked at once.

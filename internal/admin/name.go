@@ -56,9 +56,6 @@ func (c *Client) keepTo(cluster string) {
 	}
 }
 
-// Cluster returns the id of the cluster that the client keeps to, or zero if it has yet to find one.
-func (c *Client) Cluster() meta.ClusterID { return c.caller.Cluster }
-
 // requireName holds the node in use to NeedsName, unless the client keeps to one already.
 func (c *Client) requireName(ctx context.Context) error {
 	if !c.NeedsName || c.caller.Cluster != 0 {

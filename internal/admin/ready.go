@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +19,7 @@ import (
 
 func (s *Server) ready(r *http.Request) (health, error) {
 	n := s.node.Load()
-	if err := s.checkup.result(time.Now(), s.examineSelf); err != nil {
+	if err := s.checkup.Get(func() (error, time.Duration) { return s.examineSelf(), checkupLasts }); err != nil {
 		return health{}, err
 	}
 	switch {
@@ -104,19 +103,3 @@ func ailment(self quorum.NodeID, state *meta.State, status core.Status) error {
 
 // checkupLasts keeps strangers, who may ask for readiness, from stopping the node's lanes at will.
 const checkupLasts = 250 * time.Millisecond
-
-// checkup remembers the last look for an ailment.
-type checkup struct {
-	mu    sync.Mutex
-	at    time.Time
-	found error
-}
-
-func (c *checkup) result(now time.Time, look func() error) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if now.Sub(c.at) >= checkupLasts {
-		c.at, c.found = now, look()
-	}
-	return c.found
-}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -28,18 +27,5 @@ func TestANodeThatCannotBeCountedOnIsNotReady(t *testing.T) {
 		if err := ailment(1, state, test.status); !strings.Contains(fmt.Sprint(err), test.want) {
 			t.Errorf("%s: %v", name, err)
 		}
-	}
-}
-
-func TestManyProbesShareOneCheckup(t *testing.T) {
-	var c checkup
-	looks, began := 0, time.Now()
-	for i := range time.Duration(20) {
-		if err := c.result(began.Add(i*checkupLasts/10), func() error { looks++; return errNotHeard }); err == nil {
-			t.Fatal("the finding was forgotten")
-		}
-	}
-	if looks != 2 {
-		t.Errorf("%d looks", looks)
 	}
 }

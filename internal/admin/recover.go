@@ -42,7 +42,7 @@ func errUnsure(names []string) error {
 
 // markLost marks all of the nodes, or none.
 func (s *Server) markLost(ctx context.Context, req lostRequest) (done struct{}, err error) {
-	if err := confirmCaller(ctx, s); err != nil {
+	if err := s.confirmCaller(ctx); err != nil {
 		return done, err
 	}
 	n := s.node.Load()

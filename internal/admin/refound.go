@@ -21,7 +21,7 @@ type refoundRequest struct {
 // Two refoundings would be two roots. So every node that is not lost must answer, and each
 // passes the request to the same one of them.
 func (s *Server) refoundRoot(ctx context.Context, req refoundRequest) (done struct{}, err error) {
-	if err := confirmCaller(ctx, s); err != nil {
+	if err := s.confirmCaller(ctx); err != nil {
 		return done, err
 	}
 	s.refounding.Lock()
@@ -132,7 +132,7 @@ func (c census) forRoot() root.Census {
 }
 
 // takeCensus returns an empty one unless the root awaits it.
-func takeCensus(ctx context.Context, s *Server) (c census, err error) {
+func (s *Server) takeCensus(ctx context.Context) (c census, err error) {
 	n := s.node.Load()
 	if !n.Meta().AwaitsCensus() {
 		return c, nil

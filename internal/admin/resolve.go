@@ -46,9 +46,6 @@ type resolveRequest struct {
 	Apply bool   `json:"apply"`
 }
 
-// resolver is the part of a Server that finds such requests, and takes verdicts to their homes.
-type resolver struct{ *Server }
-
 // ownDoubts is what one node answers. It has judged by metadata that had at least the Generation.
 type ownDoubts struct {
 	Generation uint32
@@ -56,7 +53,7 @@ type ownDoubts struct {
 	Doubts     []participant.Orphan
 }
 
-func (s resolver) own(*http.Request) (own ownDoubts, _ error) {
+func (s *Server) ownDoubts(*http.Request) (own ownDoubts, _ error) {
 	n := s.node.Load()
 	own.Generation = n.Meta().Generation()
 	own.Served, own.Doubts = node.Doubts(n)
@@ -71,7 +68,7 @@ type inquest struct {
 	doubts    []participant.Orphan
 }
 
-func (s resolver) inquire(ctx context.Context) (*inquest, error) {
+func (s *Server) inquire(ctx context.Context) (*inquest, error) {
 	state, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}})
 	if err != nil || state.Name().Generation == 0 {
 		return new(inquest), err
@@ -96,7 +93,7 @@ func (s resolver) inquire(ctx context.Context) (*inquest, error) {
 			add(n, own)
 		}
 	})
-	own, _ := s.own(nil)
+	own, _ := s.ownDoubts(nil)
 	add(s.cfg.Self, own)
 	q.doubts = participant.Gather(q.doubts)
 	return q, nil
@@ -118,13 +115,13 @@ func (q *inquest) unresolved() *Unresolved {
 	return u
 }
 
-func (s resolver) list(r *http.Request) (*Unresolved, error) {
+func (s *Server) listUnresolved(r *http.Request) (*Unresolved, error) {
 	q, err := s.inquire(r.Context())
 	return q.unresolved(), err
 }
 
 // resolve does nothing if no such request is left, since it may be repeated.
-func (s resolver) resolve(ctx context.Context, req resolveRequest) (done struct{}, err error) {
+func (s *Server) resolve(ctx context.Context, req resolveRequest) (done struct{}, err error) {
 	q, err := s.inquire(ctx)
 	if err != nil {
 		return done, err
@@ -140,19 +137,19 @@ func (s resolver) resolve(ctx context.Context, req resolveRequest) (done struct{
 	if err != nil {
 		return done, rpc.Refuse("%v", err)
 	}
-	return done, s.deliver(ctx, q, v)
+	return done, s.deliverVerdict(ctx, q, v)
 }
 
-// deliver needs an inquest that every ensemble has answered.
-func (s resolver) deliver(ctx context.Context, q *inquest, v participant.Verdict) error {
+// deliverVerdict needs an inquest that every ensemble has answered.
+func (s *Server) deliverVerdict(ctx context.Context, q *inquest, v participant.Verdict) error {
 	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 	home := q.leaders[quorum.EnsembleID(slot.Ensemble(v.Home, q.ensembles))]
 	return passOn(ctx, s.peers(), home.PeerAddr, peerVerdictPath, v, nil)
 }
 
-// store runs on the home's leader.
-func (s resolver) store(ctx context.Context, v participant.Verdict) (done struct{}, err error) {
+// storeVerdict runs on the home's leader.
+func (s *Server) storeVerdict(ctx context.Context, v participant.Verdict) (done struct{}, err error) {
 	if err := checkDeadline(ctx); err != nil {
 		return done, err
 	}
@@ -182,7 +179,7 @@ func (q *inquest) silence() error {
 }
 
 // beforeOpening fails while a request may be unresolved, and deletes the commits and remnants of which no part is left.
-func (s resolver) beforeOpening(ctx context.Context) error {
+func (s *Server) beforeOpening(ctx context.Context) error {
 	q, err := s.inquire(ctx)
 	switch u := q.unresolved(); {
 	case len(u.Requests) > 0:
@@ -193,7 +190,7 @@ func (s resolver) beforeOpening(ctx context.Context) error {
 		return q.silence()
 	}
 	for _, d := range q.doubts {
-		if err := s.deliver(ctx, q, participant.Verdict{Commit: d.Commit, Apply: true}); err != nil {
+		if err := s.deliverVerdict(ctx, q, participant.Verdict{Commit: d.Commit, Apply: true}); err != nil {
 			return err
 		}
 	}

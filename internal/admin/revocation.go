@@ -34,15 +34,17 @@ var errUsersNotCurrent = errors.New("this node may have missed a revocation whil
 type userCheck struct{ running, passed atomic.Bool }
 
 // usersAreCurrent reports whether the metadata, read afterwards, has every revocation that has succeeded.
-func usersAreCurrent(s *Server) bool { return s.node.Load().Confirmed() || s.userCheck.passed.Load() }
+func (s *Server) usersAreCurrent() bool {
+	return s.node.Load().Confirmed() || s.userCheck.passed.Load()
+}
 
 // AwaitUsers comes before a named user's password is checked, and returns why it cannot be.
 func (s *Server) AwaitUsers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, loginPatience)
 	defer cancel()
-	for s.node.Load() == nil || !usersAreCurrent(s) {
+	for s.node.Load() == nil || !s.usersAreCurrent() {
 		if s.node.Load() != nil && s.userCheck.running.CompareAndSwap(false, true) {
-			go compareUsers(context.WithoutCancel(ctx), s)
+			go s.compareUsers(context.WithoutCancel(ctx))
 		}
 		if !wait.For(ctx, 5*time.Millisecond) {
 			return errUsersNotCurrent
@@ -51,9 +53,9 @@ func (s *Server) AwaitUsers(ctx context.Context) error {
 	return nil
 }
 
-func compareUsers(ctx context.Context, s *Server) {
+func (s *Server) compareUsers(ctx context.Context) {
 	defer s.userCheck.running.Store(false)
-	if time.Sleep(rootsHeadStart); usersAreCurrent(s) {
+	if time.Sleep(rootsHeadStart); s.usersAreCurrent() {
 		return
 	}
 	reports := s.gather(ctx, s.node.Load().Meta().Nodes())
@@ -89,7 +91,7 @@ func countMembers(nodes []*meta.Node) (members int) {
 
 // findStopped names those of the unheard nodes that will have a change before they next let a named user in. It must come
 // after the others have it, or one of those could tell a node that has since started that it lacks nothing.
-func findStopped(ctx context.Context, s *Server, all, unheard []*meta.Node, running func(*meta.Node) bool) (stopped []string) {
+func (s *Server) findStopped(ctx context.Context, all, unheard []*meta.Node, running func(*meta.Node) bool) (stopped []string) {
 	if 2*countMembers(unheard) >= countMembers(all) {
 		return nil
 	}

@@ -59,7 +59,7 @@ func TestARevocationPassesOverOnlyNodesThatAreStoppedAndWillAsk(t *testing.T) {
 	} {
 		n := &meta.Node{ID: 2, ClientAddr: closed, PeerAddr: closed, HTTPAddr: c.httpAddr, Versions: compat.Standing{Range: compat.Release, Stamp: c.stamp}}
 		all := []*meta.Node{n, self, {ID: 3}}[:c.members]
-		got := findStopped(t.Context(), NewServer(Config{Self: self}), all, all[:1], func(*meta.Node) bool { return c.heard })
+		got := NewServer(Config{Self: self}).findStopped(t.Context(), all, all[:1], func(*meta.Node) bool { return c.heard })
 		if len(got) > 0 != c.stopped {
 			t.Errorf("%s: got %q", name, got)
 		}

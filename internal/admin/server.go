@@ -10,11 +10,11 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/admin/console"
+	"github.com/brightgate/tutti/internal/base/recent"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/network/auth"
@@ -85,8 +85,9 @@ type Server struct {
 	chronicler                  chronicler
 	// importEpochs has, for an ensemble, an epoch of this node's in which it has caught up with the root.
 	importEpochs sync.Map
-	checkup      checkup
-	userCheck    userCheck
+	// checkup is the last look for an ailment.
+	checkup   recent.Value[error]
+	userCheck userCheck
 }
 
 // NewServer returns a Server for a node that may not be in a cluster yet.
@@ -138,8 +139,8 @@ func (s *Server) Handler() http.Handler {
 	change(commandPath, audited(s.cfg.Log, s.command))
 	change(lostPath, audited(s.cfg.Log, s.markLost))
 	change(refoundPath, audited(s.cfg.Log, s.refoundRoot))
-	handle("GET "+unresolvedPath, auth.Admin, s.asMember(rpc.Get(resolver{s}.list)))
-	change(unresolvedPath, audited(s.cfg.Log, resolver{s}.resolve))
+	handle("GET "+unresolvedPath, auth.Admin, s.asMember(rpc.Get(s.listUnresolved)))
+	change(unresolvedPath, audited(s.cfg.Log, s.resolve))
 	handle("GET "+usersPath, auth.Read, s.asMember(rpc.Get(s.users)))
 	handle("GET "+latestUsersPath, auth.Admin, s.asMember(rpc.Get(s.latestUsers)))
 	change(usersPath, audited(s.cfg.Log, s.changeUser))
@@ -174,11 +175,11 @@ func (s *Server) PeerHandler() http.Handler {
 	mux.Handle("POST "+peerDiaryPath, rpc.Post(s.chronicler.read))
 	mux.Handle("POST "+peerFeedsPath, rpc.Post(s.reportFeeds))
 	mux.Handle("POST "+peerWelcomePath, rpc.Post(s.welcome))
-	mux.Handle("POST "+peerReserveStampPath, prepareToFinalize(s))
+	mux.Handle("POST "+peerReserveStampPath, rpc.Post(s.prepareToFinalize))
 	mux.Handle("POST "+peerCommandPath, rpc.Post(s.decide))
 	mux.Handle("POST "+peerRefoundPath, rpc.Post(s.refoundRoot))
-	mux.Handle("GET "+peerDoubtsPath, rpc.Get(resolver{s}.own))
-	mux.Handle("POST "+peerVerdictPath, rpc.Post(resolver{s}.store))
+	mux.Handle("GET "+peerDoubtsPath, rpc.Get(s.ownDoubts))
+	mux.Handle("POST "+peerVerdictPath, rpc.Post(s.storeVerdict))
 	mux.Handle("POST "+peerReservePath, rpc.Post(s.pins.reserve))
 	mux.Handle("GET "+peerClockPath, rpc.Get(s.pins.readClock))
 	mux.Handle("POST "+peerOrderPath, rpc.Post(s.pins.order))
@@ -260,15 +261,11 @@ func (s *Server) require(needed auth.Role, next http.Handler) http.Handler {
 	})
 }
 
-// authenticate takes a password as a bearer token or, for browsers, by basic authentication.
 func (s *Server) authenticate(r *http.Request) (*auth.Grant, error) {
 	if !s.cfg.Credentials.HasPasswords() {
 		return auth.NewGrant(auth.Rights{User: auth.DefaultUser, Role: auth.Admin}), nil
 	}
-	user, password, basic := r.BasicAuth()
-	if !basic {
-		password = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
-	}
+	user, password := rpc.Credentials(r)
 	// A browser's first request has no password, and is not a guess.
 	if password == "" {
 		return nil, nil

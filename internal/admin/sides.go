@@ -12,8 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/compat"
@@ -225,25 +223,17 @@ func (c *Client) callRoll(ctx context.Context, cluster string, addrs []address.A
 
 // askAll gets a path from many nodes at once, and passes on their answers one at a time.
 func askAll[Answer any](ctx context.Context, caller rpc.Caller, addrs []address.Address, path string, heard func(address.Address, Answer)) {
-	var (
-		mu    sync.Mutex
-		group errgroup.Group
-	)
+	var mu sync.Mutex
 	// A node that was given up has not heard the latest name, and is running all the same.
 	caller.Generation = 0
-	group.SetLimit(gatherFanOut)
-	for _, at := range addrs {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, reportTimeout+time.Duration(len(addrs))*reportTimePerNode)
-			defer cancel()
-			var answer Answer
-			if caller.Call(ctx, at.HTTP(), path, nil, &answer) == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				heard(at, answer)
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // silence is an answer, not an error
+	sideBySide(addrs, gatherFanOut, func(_ int, at address.Address) {
+		ctx, cancel := context.WithTimeout(ctx, reportTimeout+time.Duration(len(addrs))*reportTimePerNode)
+		defer cancel()
+		var answer Answer
+		if caller.Call(ctx, at.HTTP(), path, nil, &answer) == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			heard(at, answer)
+		}
+	})
 }

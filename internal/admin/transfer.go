@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
@@ -74,20 +72,14 @@ func (t *Transfer) Clock(ctx context.Context) func() time.Time {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	told := make(chan func() time.Time, len(t.Nodes))
-	var asking errgroup.Group
-	asking.SetLimit(gatherFanOut)
-	for _, at := range t.Nodes {
-		asking.Go(func() error {
-			var l Leaders
-			if t.caller.Call(ctx, at.HTTP(), leadersPath, nil, &l) == nil && l.Time != 0 {
-				heard := time.Now()
-				told <- func() time.Time { return time.UnixMicro(int64(l.Time)).Add(time.Since(heard)) }
-				cancel()
-			}
-			return nil
-		})
-	}
-	_ = asking.Wait() // silence is no error
+	sideBySide(t.Nodes, gatherFanOut, func(_ int, at address.Address) {
+		var l Leaders
+		if t.caller.Call(ctx, at.HTTP(), leadersPath, nil, &l) == nil && l.Time != 0 {
+			heard := time.Now()
+			told <- func() time.Time { return time.UnixMicro(int64(l.Time)).Add(time.Since(heard)) }
+			cancel()
+		}
+	})
 	select {
 	case clock := <-told:
 		return clock

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -78,7 +77,7 @@ func upgradeOf(state *meta.State, nodes map[quorum.NodeID]*NodeStatus) Upgrade {
 
 // mayFinalize comes before the root is asked to finalize a version. The root takes a while to count a node as down, and
 // never does if that has no peers.
-func mayFinalize(ctx context.Context, s *Server, v compat.Version) error {
+func (s *Server) mayFinalize(ctx context.Context, v compat.Version) error {
 	// Otherwise a copy of a command that has taken effect could be told that nothing has changed.
 	state, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}})
 	if err != nil || v <= state.Cluster.Required {
@@ -91,22 +90,20 @@ func mayFinalize(ctx context.Context, s *Server, v compat.Version) error {
 			return err
 		}
 	}
-	return cmp.Or(s.pins.checkFollowers(v), reserveStamps(ctx, s, members, v))
+	return cmp.Or(s.pins.checkFollowers(v), s.reserveStamps(ctx, members, v))
 }
 
 // finalizing has the version that is about to be finalized.
 type finalizing struct{ Version compat.Version }
 
 // prepareToFinalize is another member's part in reserveStamps.
-func prepareToFinalize(s *Server) http.Handler {
-	return rpc.Post(func(_ context.Context, f finalizing) (struct{}, error) {
-		return struct{}{}, cmp.Or(s.pins.checkFollowers(f.Version), s.cfg.ReserveStamp())
-	})
+func (s *Server) prepareToFinalize(_ context.Context, f finalizing) (done struct{}, err error) {
+	return done, cmp.Or(s.pins.checkFollowers(f.Version), s.cfg.ReserveStamp())
 }
 
 // reserveStamps finds a disk that is full or stalled while there is still a way back. It also asks every
 // member about backups that follow, since a node that has just restarted knows of none.
-func reserveStamps(ctx context.Context, s *Server, members []*meta.Node, v compat.Version) error {
+func (s *Server) reserveStamps(ctx context.Context, members []*meta.Node, v compat.Version) error {
 	var first sync.Once
 	var refusal error
 	s.askOthers(members, func(n *meta.Node, timeout time.Duration) {

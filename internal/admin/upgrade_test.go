@@ -60,11 +60,11 @@ func TestFinalizeHeedsAFollowerThatOnlyAnotherNodeKnows(t *testing.T) {
 	restarted := &Server{cfg: Config{Self: self, Peers: rpc.NewCaller(nil), ReserveStamp: reserve}}
 	other := &Server{cfg: Config{ReserveStamp: reserve}}
 	other.pins.cuts = map[uint64]*keptCut{1: {cutClaim: cutClaim{Series: 1, Knows: 2}}}
-	members := []*meta.Node{self, {ID: 2, PeerAddr: serving(t, prepareToFinalize(other).ServeHTTP).HTTP()}}
-	if err := reserveStamps(t.Context(), restarted, members, 2); err != nil {
+	members := []*meta.Node{self, {ID: 2, PeerAddr: serving(t, rpc.Post(other.prepareToFinalize).ServeHTTP).HTTP()}}
+	if err := restarted.reserveStamps(t.Context(), members, 2); err != nil {
 		t.Errorf("a version that the follower knows gives %v", err)
 	}
-	if err := reserveStamps(t.Context(), restarted, members, 3); !rpc.Refused(err) || !strings.HasPrefix(err.Error(), "nothing has changed, because the `tutti backup") {
+	if err := restarted.reserveStamps(t.Context(), members, 3); !rpc.Refused(err) || !strings.HasPrefix(err.Error(), "nothing has changed, because the `tutti backup") {
 		t.Errorf("a version that would end the follower gives %v", err)
 	}
 }

@@ -180,7 +180,7 @@ func (s *Server) changeUser(ctx context.Context, c UserChange) (*Users, error) {
 	}
 	slices.Sort(list.Unheard)
 	if c.Verb.Revokes() {
-		list.Stopped = findStopped(ctx, s, state.Nodes(), unheard, func(n *meta.Node) bool { return seenRunning(n, reports) })
+		list.Stopped = s.findStopped(ctx, state.Nodes(), unheard, func(n *meta.Node) bool { return seenRunning(n, reports) })
 	}
 	return list, nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/transport"
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -59,10 +60,7 @@ func (h *heartbeats) coreTicked() { signalIf(h.heart.Prompted(), h.beatNow) }
 
 func signalIf(needed bool, c chan<- struct{}) {
 	if needed {
-		select {
-		case c <- struct{}{}:
-		default:
-		}
+		wait.Wake(c)
 	}
 }
 

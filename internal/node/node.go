@@ -175,7 +175,7 @@ func Start(cfg Config) (*Node, error) {
 	n.ensembles = cluster.Ensembles
 	n.transport = transport.New(transport.Config{
 		Self: cfg.Self, Cluster: cluster.ID, Meta: n.Meta, Receive: receive, TLS: cfg.TLS, Log: cfg.Log,
-		FlashAfter: lease.FlashAfter(cluster.Lease), InUse: cfg.Gate.InUse, MayRead: gatekeeper{n}.mayRead,
+		FlashAfter: lease.FlashAfter(cluster.Lease), InUse: cfg.Gate.InUse, MayRead: n.mayRead,
 		Refused: func(err error) { n.fail(whyRefused(err)) },
 	})
 	for i, l := range n.lanes {
@@ -308,7 +308,7 @@ func (n *Node) watch() {
 		if core.Excluded(n.core) {
 			n.fail(ErrExcluded)
 		}
-		gatekeeper{n}.followCluster()
+		n.followCluster()
 		// Even with nothing to save, the disk's room may have changed, and the snapshot may have to go on.
 		n.judgeDisk()
 		signalIf(true, n.sync)

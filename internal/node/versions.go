@@ -6,16 +6,15 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
-// gatekeeper is a Node as it keeps its compat.Gate up to date.
-type gatekeeper struct{ *Node }
+// This file keeps a node's compat.Gate up to date.
 
-func (n gatekeeper) followCluster() { n.heed(n.Meta().Cluster.Apply(n.Gate)) }
+func (n *Node) followCluster() { n.heed(n.Meta().Cluster.Apply(n.Gate)) }
 
 // mayRead reports whether frames of a version may be read.
-func (n gatekeeper) mayRead(needs compat.Version) bool { return n.heed(n.Gate.Use(needs)) }
+func (n *Node) mayRead(needs compat.Version) bool { return n.heed(n.Gate.Use(needs)) }
 
 // heed reports whether the Gate has agreed. A disk that refuses a stamp may only be full, so the node goes on trying.
-func (n gatekeeper) heed(err error) bool {
+func (n *Node) heed(err error) bool {
 	if errors.Is(err, compat.ErrRelease) {
 		n.fail(err)
 	} else if err != nil {

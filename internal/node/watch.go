@@ -31,12 +31,7 @@ func (n *Node) Watch(q *watch.Query) {
 	n.unlock()
 }
 
-func (n *Node) announce() {
-	select {
-	case n.news <- struct{}{}:
-	default:
-	}
-}
+func (n *Node) announce() { wait.Wake(n.news) }
 
 // deliverNews drives the hub. It sleeps for good while there are no subscribers.
 func (n *Node) deliverNews() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/node"
@@ -123,12 +124,7 @@ func (s *server) forgetWaiters() {
 	maps.DeleteFunc(s.waiters, func(_ address.Address, at time.Time) bool { return time.Since(at) > waiterMemory })
 }
 
-func (s *server) nudge() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
+func (s *server) nudge() { wait.Wake(s.wake) }
 
 var errStopping = errors.New("the node is stopping")
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"path/filepath"
 	"regexp"
 	"sync"
@@ -18,7 +17,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/network/address"
-	"github.com/brightgate/tutti/internal/network/admit"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/hosts"
 	"github.com/brightgate/tutti/internal/network/rpc"
@@ -263,7 +261,7 @@ func (s *server) serve(ctx context.Context) error {
 	case err != nil:
 		return s.explain(err)
 	}
-	peers, operators := newHTTPServer(s.peerHandler(), s.Log), newHTTPServer(s.admin.Handler(), s.Log)
+	peers, operators := rpc.NewServer(s.peerHandler(), s.Log), rpc.NewServer(s.admin.Handler(), s.Log)
 	defer peers.Close()
 	defer operators.Close()
 	go peers.Serve(s.listeners.calls)
@@ -410,16 +408,4 @@ func (s *server) cluster() meta.ClusterID {
 		return m.Meta().Cluster.ID
 	}
 	return 0
-}
-
-func newHTTPServer(h http.Handler, log *slog.Logger) *http.Server {
-	return &http.Server{
-		Handler:           h,
-		ConnContext:       admit.Context,
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       30 * time.Second,
-		IdleTimeout:       30 * time.Second,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/brightgate/tutti/internal/base/wait"
 )
 
 const (
@@ -37,12 +39,7 @@ func (k *keeper) stop() {
 	k.running.Wait()
 }
 
-func (k *keeper) wake() {
-	select {
-	case k.moved <- struct{}{}:
-	default:
-	}
-}
+func (k *keeper) wake() { wait.Wake(k.moved) }
 
 func (k *keeper) run() {
 	s := k.store

@@ -1,4 +1,4 @@
-// Package wait sleeps without outlasting a context.
+// Package wait sleeps without outlasting a context, and wakes goroutines that sleep.
 package wait
 
 import (
@@ -13,4 +13,12 @@ func For(ctx context.Context, d time.Duration) bool {
 	case <-time.After(d):
 	}
 	return ctx.Err() == nil
+}
+
+// Wake signals on a channel with room for one, and never blocks. A signal that is waiting there already will do.
+func Wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
 }

@@ -43,12 +43,17 @@ func Parse(s string) (Address, error) {
 
 // Of returns the address that a node advertises.
 func Of(n *meta.Node) Address {
-	port := func(hostPort string) int {
-		port, _ := strconv.Atoi(hostPort[strings.LastIndexByte(hostPort, ':')+1:])
-		return port
-	}
-	host, _, _ := net.SplitHostPort(n.ClientAddr)
-	return Address{host, port(n.ClientAddr), port(n.PeerAddr), port(n.HTTPAddr)}
+	host, client := Split(n.ClientAddr)
+	_, peer := Split(n.PeerAddr)
+	_, http := Split(n.HTTPAddr)
+	return Address{host, client, peer, http}
+}
+
+// Split takes apart a HOST:PORT that has been checked.
+func Split(hostPort string) (host string, port int) {
+	host, digits, _ := net.SplitHostPort(hostPort)
+	port, _ = strconv.Atoi(digits)
+	return host, port
 }
 
 // Client returns the HOST:PORT for Redis clients.

@@ -33,7 +33,7 @@ func (p *patrol) tick(c *Core) {
 }
 
 // answerHail keeps quiet if the disk has stalled, since such a node counts as down.
-func answerHail(c *Core, from quorum.NodeID) {
+func (c *Core) answerHail(from quorum.NodeID) {
 	if !c.env.Health.Stalled {
 		c.buf = c.start(tagPresent)
 		c.transmit(from, LeaseTraffic, c.buf)

@@ -138,7 +138,7 @@ func (c *Core) dispatch(from quorum.NodeID, payload []byte) (rest []byte, err er
 				settler{c}.receive(m)
 			}
 		case tagHail:
-			answerHail(c, from)
+			c.answerHail(from)
 		case tagPresent:
 			if c.term != nil {
 				c.term.patrol.Answered(from)

@@ -17,9 +17,6 @@ import (
 // A Window is a stretch of one node's clock, from From to just before Until. The zero Window is empty.
 type Window struct{ From, Until mono.Time }
 
-// Contains reports whether the window is open at a time.
-func (w Window) Contains(t mono.Time) bool { return w.From <= t && t < w.Until }
-
 // Length returns how long the window is open.
 func (w Window) Length() time.Duration { return w.Until.Sub(w.From) }
 

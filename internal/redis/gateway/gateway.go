@@ -19,12 +19,13 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/base/recent"
+	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/redis/resp"
@@ -73,6 +74,7 @@ type Gateway struct {
 	fence     admission.Fence
 	sources   sources
 	spanTimes spanTimes
+	reachable recent.Value[bool]
 	// surveys admits SCAN and DBSIZE, and largeWaits each CAS.WAIT that is reading large values.
 	surveys, largeWaits *fair.Queue
 
@@ -180,8 +182,7 @@ func (d door) Address(socket net.Conn) (host string, port int) {
 	if reached.Network() != "tcp" {
 		reached = d.listeners.callers[0].Addr()
 	}
-	host, digits, _ := net.SplitHostPort(cmp.Or(d.cfg.Advertise, reached.String()))
-	port, _ = strconv.Atoi(digits)
+	host, port = address.Split(cmp.Or(d.cfg.Advertise, reached.String()))
 	if secured, ok := socket.(*tls.Conn); ok && d.cfg.Advertise == "" {
 		// The certificate may be good for the name that was dialled, and not for the address.
 		host = cmp.Or(secured.ConnectionState().ServerName, host)

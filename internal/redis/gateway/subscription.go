@@ -79,12 +79,7 @@ func (s *subscription) payFor(bytes int) bool {
 	return paid
 }
 
-func (s *subscription) wake() {
-	select {
-	case s.work <- struct{}{}:
-	default:
-	}
-}
+func (s *subscription) wake() { wait.Wake(s.work) }
 
 func (s *subscription) enqueue(message []byte) {
 	s.enqueueRun(new(sheaf).add(resp.Message{Head: message}, 0))

@@ -160,10 +160,10 @@ func (c *conn) breakBatch() {
 }
 
 // settle waits until everything that this client has asked so far is answered.
-func (c *conn) settle() { betweenBatches(c, func() { c.awaitReplies(c.replies.settled) }) }
+func (c *conn) settle() { c.betweenBatches(func() { c.awaitReplies(c.replies.settled) }) }
 
 // betweenBatches is for a wait that needs the requests so far to be under way.
-func betweenBatches(c *conn, wait func()) {
+func (c *conn) betweenBatches(wait func()) {
 	c.endBatch()
 	c.budget.Member.Stop()
 	wait()

@@ -151,7 +151,6 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 		upstream := s.Gateway.Open(socket, &c.sender, c.budget.Account)
 		c.forwarder = &forwarder{conn: c, upstream: upstream}
 		c.executor = c.forwarder
-		c.replies.gathers = true
 	} else {
 		c.local = newLocal(c, id)
 		c.executor = c.local

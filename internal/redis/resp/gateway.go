@@ -293,7 +293,7 @@ func (g *forwarder) prepare(a *lookahead) {
 		}
 	}
 	if wait := g.upstream.Expect(!g.writes); wait > 0 {
-		betweenBatches(g.conn, func() { time.Sleep(wait) })
+		g.conn.betweenBatches(func() { time.Sleep(wait) })
 	}
 }
 
@@ -423,7 +423,7 @@ const longestPace = 400 * time.Millisecond
 
 // pace lets the commands so far be answered before more are taken in.
 func (g *forwarder) pace() {
-	betweenBatches(g.conn, func() { g.conn.replies.awaitWithin(longestPace, g.conn.replies.settled) })
+	g.conn.betweenBatches(func() { g.conn.replies.awaitWithin(longestPace, g.conn.replies.settled) })
 	g.pacedUntil = g.conn.arrived
 }
 

@@ -48,8 +48,7 @@ func (g *forwarder) WithGroup(feed, name string, run streams.GroupCommand) *wire
 	}
 	start := c.out.Mark()
 	reply(c.out)
-	if copied, shared := c.out.Since(start); !c.budget.Cover(&c.replyLoan, copied+shared) {
-		c.out.Rewind(start)
+	if c.borrowForReply(start) != nil {
 		return errUndelivered
 	}
 	return nil

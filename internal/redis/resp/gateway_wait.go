@@ -121,15 +121,9 @@ func (c *conn) writeEntries(entries []table.Entry) *wire.Error {
 	for _, e := range entries {
 		command.ValuesAndVersions.Add(c.out, e.Value, e.Version)
 	}
-	copied, shared := c.out.Since(start)
-	var err *wire.Error
-	if copied+shared > maxReply {
-		err = errLongReply
-	} else if !c.budget.Cover(&c.replyLoan, copied+shared) {
-		err = budget.ErrNoBuffer
-	}
-	if err != nil {
+	if copied, shared := c.out.Since(start); copied+shared > maxReply {
 		c.out.Rewind(start)
+		return errLongReply
 	}
-	return err
+	return c.borrowForReply(start)
 }

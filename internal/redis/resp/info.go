@@ -5,9 +5,9 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/recent"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/describe"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -16,7 +16,7 @@ import (
 // serveInfo serves INFO, with the fields that stock clients and redis_exporter look for.
 func serveInfo(c *conn, args command.Args) *wire.Error {
 	s := c.server
-	stats := s.stats.get(s.Stats)
+	stats := recentCount(&s.stats, s.Stats)
 	var errors uint64
 	for _, n := range stats.Errors {
 		errors += n
@@ -43,7 +43,7 @@ func serveInfo(c *conn, args command.Args) *wire.Error {
 	}
 	// These tell of all users' keys, as DBSIZE does. A gateway holds none.
 	if s.isNode() && !c.identity.confined() && (wanted("Memory") || wanted("Keyspace") || wanted("Coverage")) {
-		h := s.holdings.get(s.Backend.Holdings)
+		h := recentCount(&s.holdings, s.Backend.Holdings)
 		sections = append(sections,
 			[]any{"Memory", "used_memory", h.Bytes, "used_memory_human", fmt.Sprintf("%.2fM", float64(h.Bytes)/(1<<20)), "used_memory_dataset", h.Bytes,
 				"maxmemory", h.Limit, "maxmemory_policy", "noeviction", "mem_clients_normal", stats.BufferBytes},
@@ -60,20 +60,11 @@ func serveInfo(c *conn, args command.Args) *wire.Error {
 	return nil
 }
 
-// recent keeps a count for a hundred times as long as it took, up to a second. Some clients send INFO on
+// recentCount keeps a count for a hundred times as long as it took, up to a second. Some clients send INFO on
 // every new connection, and a storm of those must not be costly.
-type recent[T any] struct {
-	mu     sync.Mutex
-	latest T
-	until  time.Time
-}
-
-func (r *recent[T]) get(count func() T) T {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if began := time.Now(); began.After(r.until) {
-		r.latest = count()
-		r.until = time.Now().Add(min(100*time.Since(began), time.Second))
-	}
-	return r.latest
+func recentCount[T any](kept *recent.Value[T], count func() T) T {
+	return kept.Get(func() (T, time.Duration) {
+		began := time.Now()
+		return count(), min(100*time.Since(began), time.Second)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/brightgate/tutti/internal/base/recent"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/monitor"
@@ -39,8 +40,8 @@ type insight struct {
 	stages  monitor.StageTimes
 	slowLog monitor.SlowLog
 	// These two are for INFO.
-	stats    recent[monitor.Stats]
-	holdings recent[table.Holdings]
+	stats    recent.Value[monitor.Stats]
+	holdings recent.Value[table.Holdings]
 }
 
 // delivered is told of each submitted request, as its reply is about to be sent.

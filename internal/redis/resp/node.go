@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -160,7 +161,7 @@ func (s *Server) redirect(state *meta.State, slot int, leader quorum.NodeID) *wi
 	if node == nil || leader == s.Backend.Self() {
 		return failures[kv.Electing]
 	}
-	host, port := hostPort(node.ClientAddr)
+	host, port := address.Split(node.ClientAddr)
 	return wire.Errorf(wire.Moved, "%d %s:%d", slot, host, port)
 }
 

@@ -3,8 +3,6 @@ package resp
 import (
 	"encoding/binary"
 	"fmt"
-	"net"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -97,11 +95,4 @@ func (s *Server) peers(out *wire.Output, args command.Args) *wire.Error {
 	}
 	wire.WriteEach(out, []any{addresses})
 	return nil
-}
-
-// hostPort splits an advertised address, which was checked when its node started.
-func hostPort(address string) (host string, port int) {
-	host, digits, _ := net.SplitHostPort(address)
-	port, _ = strconv.Atoi(digits)
-	return host, port
 }

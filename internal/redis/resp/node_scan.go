@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -40,11 +41,11 @@ func (r *reader) readNow(at int, read func(*kv.Txn)) *wire.Error {
 
 // submitNow is readNow without the trial. What it runs may write, if that is safe to repeat.
 func (r *reader) submitNow(at int, read func(*kv.Txn)) *wire.Error {
-	op, backend, finished := &survey{read: read}, r.server.Backend, make(signal, 1)
+	op, backend, finished := &survey{read: read}, r.server.Backend, make(chan struct{}, 1)
 	request := &kv.Request{Op: op, Slot: at, Pass: r.tx.Pass, Finish: func(outcome kv.Outcome, leader quorum.NodeID) {
 		op.outcome = outcome
 		op.leader = leader
-		finished.send()
+		wait.Wake(finished)
 	}}
 	backend.Submit([]*kv.Request{request})
 	<-finished

@@ -67,7 +67,7 @@ type stream struct {
 	subscriber *watch.Subscriber
 	prefix     string
 	ensembles  int
-	work       signal
+	work       chan struct{}
 	stop       context.CancelFunc
 	pushing    sync.WaitGroup
 
@@ -94,9 +94,9 @@ func (l *local) openStream(args command.Args) *wire.Error {
 	c.settle()
 	s := &stream{
 		outlet: c.outlet(), pay: c.pay, now: c.server.Backend.Now, pass: l.tx.Pass, meta: c.server.Backend.Meta,
-		backend: backend, prefix: string(args[1]), ensembles: ensembles, work: make(signal, 1),
+		backend: backend, prefix: string(args[1]), ensembles: ensembles, work: make(chan struct{}, 1),
 	}
-	s.subscriber = backend.Hub().NewSubscriber(s.work.send, c.budget.Borrower())
+	s.subscriber = backend.Hub().NewSubscriber(func() { wait.Wake(s.work) }, c.budget.Borrower())
 	s.subscriber.OnCutOff(func() { go c.cutOff() })
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stop = cancel
@@ -179,7 +179,7 @@ func (s *stream) startWatches(most int) int {
 
 // watchEnsembles serves TUTTI.WATCH ensemble [ensemble ...].
 func (s *stream) watchEnsembles(args command.Args) *wire.Error {
-	defer s.work.send()
+	defer wait.Wake(s.work)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, arg := range args[1:] {
@@ -245,14 +245,4 @@ func (s *stream) setToken(args command.Args) *wire.Error {
 func (s *stream) askPositions(command.Args) *wire.Error {
 	s.subscriber.AskPositions()
 	return nil
-}
-
-// signal wakes one goroutine.
-type signal chan struct{}
-
-func (s signal) send() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }

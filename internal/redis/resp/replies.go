@@ -46,8 +46,6 @@ type replies struct {
 	conn *conn
 	// sendLater is send, for a writer.
 	sendLater task
-	// gathers is set if replies that finish close together should wait a moment for each other.
-	gathers bool
 	// anyOrder is set if the connection speaks in frames.
 	anyOrder bool
 	// crowded is for mux.Reply.
@@ -85,7 +83,7 @@ func (r *replies) lastSent() time.Time {
 func (r *replies) init(c *conn) {
 	r.conn, r.outlet, r.drained.L = c, r, &r.mu
 	r.sendLater.do = func() {
-		if r.gathers && r.awaitsMore() {
+		if !c.server.isNode() && r.awaitsMore() {
 			// A gateway's replies come from several nodes. Those that have arrived can share a packet.
 			runtime.Gosched()
 		}

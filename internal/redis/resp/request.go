@@ -167,9 +167,13 @@ func (c *conn) writeScan(cursor uint64, keys [][]byte) *wire.Error {
 	for _, key := range keys {
 		out.Value(key)
 	}
-	copied, shared := out.Since(start)
-	if !c.budget.Cover(&c.replyLoan, copied+shared) {
-		out.Rewind(start)
+	return c.borrowForReply(start)
+}
+
+// borrowForReply pays for what has been written since a mark, or else takes it back.
+func (c *conn) borrowForReply(start wire.Mark) *wire.Error {
+	if copied, shared := c.out.Since(start); !c.budget.Cover(&c.replyLoan, copied+shared) {
+		c.out.Rewind(start)
 		return budget.ErrNoBuffer
 	}
 	return nil

@@ -286,10 +286,10 @@ func (o *Output) null(kind byte) {
 	}
 }
 
-func (o *Output) number(kind byte, n int64) { o.bytes = appendNumber(o.bytes, kind, n) }
+func (o *Output) number(kind byte, n int64) { o.bytes = AppendLine(o.bytes, kind, n) }
 
-// appendNumber appends a line such as "$5\r\n".
-func appendNumber(b []byte, kind byte, n int64) []byte {
+// AppendLine appends a line such as "$5\r\n".
+func AppendLine(b []byte, kind byte, n int64) []byte {
 	switch {
 	case uint64(n) < 10:
 		return append(b, kind, byte('0'+n), '\r', '\n')
@@ -303,12 +303,12 @@ func bulk[S string | []byte](o *Output, s S) { o.bytes = AppendBulk(o.bytes, s) 
 
 // AppendBulk appends s as a bulk string, which is also how the arguments of a request are encoded.
 func AppendBulk[S string | []byte](b []byte, s S) []byte {
-	return append(append(appendNumber(b, '$', int64(len(s))), s...), "\r\n"...)
+	return append(append(AppendLine(b, '$', int64(len(s))), s...), "\r\n"...)
 }
 
 // AppendCommand appends a request.
-func AppendCommand(b []byte, args [][]byte) []byte {
-	b = appendNumber(b, '*', int64(len(args)))
+func AppendCommand[S string | []byte](b []byte, args []S) []byte {
+	b = AppendLine(b, '*', int64(len(args)))
 	for _, arg := range args {
 		b = AppendBulk(b, arg)
 	}

@@ -1,0 +1,20 @@
+package recent
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAnAnswerIsFoundOnceForAsLongAsItLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var v Value[int]
+		looks := 0
+		for i := range 100 {
+			if got := v.Get(func() (int, time.Duration) { looks++; return looks, time.Second }); got != 1+i/10 {
+				t.Fatalf("after %d tenths of a second the answer is that of look %d", i, got)
+			}
+			time.Sleep(time.Second / 10)
+		}
+	})
+}

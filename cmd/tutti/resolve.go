@@ -28,10 +28,9 @@ Apply only a request that succeeded: any other may never have reached some of it
 			return errors.New(`give no arguments, or a request's id and then "apply" or "release"`)
 		},
 	}, func(ctx context.Context, o operate.Operator, args []string) error {
-		resolver := operate.Resolver{Operator: o}
 		if len(args) == 0 {
-			return resolver.List(ctx)
+			return o.ListUnresolved(ctx)
 		}
-		return resolver.Resolve(ctx, args[0], args[1] == "apply")
+		return o.Resolve(ctx, args[0], args[1] == "apply")
 	})
 }

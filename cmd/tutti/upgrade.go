@@ -16,7 +16,7 @@ func upgradeStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show the nodes' releases, the cluster's version and the next step", Args: cobra.NoArgs}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, _ []string) error {
-		return operate.Upgrade{Operator: o}.Show(ctx, *asJSON)
+		return o.ShowUpgrade(ctx, *asJSON)
 	})
 }
 
@@ -32,6 +32,6 @@ Afterwards the earlier release refuses to run on these nodes, and to back them u
 Every node must answer, and run the new release. It is safe to run this again.`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, o operate.Operator, _ []string) error {
-		return operate.Upgrade{Operator: o}.Finalize(ctx)
+		return o.Finalize(ctx)
 	})
 }

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/network/rpc"
@@ -16,11 +14,11 @@ import (
 
 // Backup copies a live cluster's keys to a new directory.
 func (o Operator) Backup(ctx context.Context, dir string) error {
-	cluster, m, err := describeCluster(ctx, o)
+	cluster, m, err := o.describeCluster(ctx)
 	if err != nil {
 		return err
 	}
-	bar, began := newBar(o, "ensembles", m.Ensembles), time.Now()
+	bar, began := o.print().newBar("ensembles", m.Ensembles), time.Now()
 	cut := func(ctx context.Context) (backup.Cut, error) {
 		defer refreshSettings(m, cluster)
 		return cluster.Cut(ctx)
@@ -28,13 +26,13 @@ func (o Operator) Backup(ctx context.Context, dir string) error {
 	err = backup.Save(ctx, dir, m, cluster.Clock(ctx), cut, bar.show)
 	if bar.end(); err == nil {
 		o.say("Saved %s to %s in %v.", contents(m), dir, time.Since(began).Round(time.Millisecond))
-		warnOfClosedSlots(o, m)
+		o.print().warnOfClosedSlots(m)
 	}
 	return err
 }
 
 // describeCluster returns the cluster, and all that a backup has of it but its keys.
-func describeCluster(ctx context.Context, o Operator) (*admin.Transfer, *backup.Manifest, error) {
+func (o Operator) describeCluster(ctx context.Context) (*admin.Transfer, *backup.Manifest, error) {
 	cluster, err := o.Client.Transfer(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -61,9 +59,9 @@ func refreshSettings(m *backup.Manifest, cluster *admin.Transfer) {
 }
 
 // warnOfClosedSlots keeps an operator from replaying only what was sold after the backup's time.
-func warnOfClosedSlots(o Operator, m *backup.Manifest) {
+func (p printer) warnOfClosedSlots(m *backup.Manifest) {
 	if len(m.Closed) > 0 {
-		o.say(`Warning: this backup was taken before "tutti open" had followed a restore or a loss of data, so it may lack sales from before its own time.
+		p.say(`Warning: this backup was taken before "tutti open" had followed a restore or a loss of data, so it may lack sales from before its own time.
 After restoring it, put back all that was sold in these slots, however long ago: %v`, m.Closed)
 	}
 }
@@ -72,7 +70,7 @@ func contents(m *backup.Manifest) string {
 	total := m.Total()
 	feeds := ""
 	if total.FeedBytes > 0 {
-		feeds = fmt.Sprintf(" and %s (%s)", count(len(m.Feeds), "feed"), humanize.IBytes(uint64(total.FeedBytes)))
+		feeds = fmt.Sprintf(" and %s (%s)", count(len(m.Feeds), "feed"), size(total.FeedBytes))
 	}
-	return fmt.Sprintf("%s (%s)%s of cluster %s", count(total.Keys, "key"), humanize.IBytes(uint64(total.Bytes)), feeds, m.Cluster)
+	return fmt.Sprintf("%s (%s)%s of cluster %s", count(total.Keys, "key"), size(total.Bytes), feeds, m.Cluster)
 }

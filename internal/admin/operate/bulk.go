@@ -42,7 +42,7 @@ func (w *walk) Do(order bulk.Order) (bulk.Answer, error) { return w.cluster.Orde
 // Each starts no more ensembles after an error.
 func (w *walk) Each(task bulk.Task, do func(ensemble int) error) error {
 	var mu sync.Mutex
-	bar, left := newBar(w.Operator, "ensembles "+string(task), w.Ensembles()), w.Ensembles()
+	bar, left := w.print().newBar("ensembles "+string(task), w.Ensembles()), w.Ensembles()
 	bar.quietAtFirst()
 	defer bar.end()
 	group, ctx := errgroup.WithContext(w.ctx)
@@ -77,7 +77,7 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 	if err != nil {
 		return err
 	}
-	bar := newBar(o, "kB of the file checked", int(size/1000))
+	bar := o.print().newBar("kB of the file checked", int(size/1000))
 	bar.quietAtFirst()
 	show, err := untilInterrupted(ctx, func() (*backup.Show, error) {
 		return backup.ReadShow(ctx, file, options.Prefix, w.Ensembles(), func(read int64) { bar.show(int(max(size-read, 0) / 1000)) })
@@ -86,9 +86,9 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 		return fmt.Errorf("nothing was written: %w", err)
 	}
 	defer show.Close()
-	o.say("The file is whole: %s, for the prefix %q.", keys(show.Keys), show.Prefix)
+	o.say("The file is whole: %s, for the prefix %q.", count(show.Keys, "key"), show.Prefix)
 	if show.Outside > 0 {
-		o.say("That includes %s outside the prefix, since a pool comes with all its claims. A pool out there that has stayed keeps its capacity and its other claims as they are now.", keys(show.Outside))
+		o.say("That includes %s outside the prefix, since a pool comes with all its claims. A pool out there that has stayed keeps its capacity and its other claims as they are now.", count(show.Outside, "key"))
 	}
 	command := &bulk.Command{Cluster: w, Job: show.Job, Items: show, Merge: options.Merge, Returns: show.Cluster == w.cluster.Cluster.String()}
 	command.Fits = func(same int) error {
@@ -99,9 +99,9 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 		return w.stop(command, err)
 	}
 	if same > 0 {
-		o.say("Found %s there already, and left those as they were.", keys(same))
+		o.say("Found %s there already, and left those as they were.", count(same, "key"))
 	}
-	o.say("Imported %s. The prefix %q is open to clients.", keys(show.Keys), show.Prefix)
+	o.say("Imported %s. The prefix %q is open to clients.", count(show.Keys, "key"), show.Prefix)
 	return nil
 }
 
@@ -114,7 +114,7 @@ func (o Operator) checkRoom(ctx context.Context, bytes float64) error {
 	for _, n := range status.Nodes {
 		if needs := int64(bytes * float64(n.Peers) / float64(status.Ensembles.Total)); n.Up && needs > n.Spare {
 			return fmt.Errorf("the keys do not fit: node %s would need about %s more, and can spare %s; delete keys, raise --memory-limit, or add nodes and rebalance",
-				n.Name, humanize.IBytes(uint64(needs)), humanize.IBytes(uint64(n.Spare)))
+				n.Name, size(needs), size(n.Spare))
 		}
 	}
 	return nil
@@ -152,7 +152,7 @@ func (o Operator) Delete(ctx context.Context, prefix string, confirmed bool) err
 	} else if prefix == "" && !closed {
 		return errors.New("the prefix is empty, which would delete every key; give the one with which a show's keys start, such as 'seat:e01:'")
 	}
-	o.describe(prefix, found)
+	o.print().tally(prefix, found)
 	switch {
 	case found.Keys() == 0 && !closed:
 		return nil
@@ -170,26 +170,19 @@ func (o Operator) Delete(ctx context.Context, prefix string, confirmed bool) err
 	case deleted < 0:
 		o.say("An earlier run had finished deleting, so keys that clients have made since then stay. The prefix %q is open to clients.", prefix)
 	default:
-		o.say("Deleted %s. The prefix %q is open to clients.", keys(deleted), prefix)
+		o.say("Deleted %s. The prefix %q is open to clients.", count(deleted, "key"), prefix)
 	}
 	return nil
 }
 
-func keys(n int) string {
-	if n == 1 {
-		return "1 key"
-	}
-	return humanize.Comma(int64(n)) + " keys"
-}
-
-func (o Operator) describe(prefix string, t bulk.Tally) {
+func (p printer) tally(prefix string, t bulk.Tally) {
 	if t.Keys() == 0 {
-		o.say("The prefix %q has no keys to delete.", prefix)
+		p.say("The prefix %q has no keys to delete.", prefix)
 		if strings.HasSuffix(prefix, "*") {
-			o.say("A prefix is plain text, so leave the * out.")
+			p.say("A prefix is plain text, so leave the * out.")
 		}
 	} else {
-		o.say("The prefix %q has %s, such as %q.", prefix, keys(t.Keys()), t.Sample)
+		p.say("The prefix %q has %s, such as %q.", prefix, count(t.Keys(), "key"), t.Sample)
 	}
 	for _, row := range []struct {
 		n    int
@@ -202,7 +195,7 @@ func (o Operator) describe(prefix string, t bulk.Tally) {
 		{t.Replies, "saved replies besides, which stay until they end"},
 	} {
 		if row.n > 0 {
-			o.say("  %12s  %s", humanize.Comma(int64(row.n)), row.what)
+			p.say("  %12s  %s", humanize.Comma(int64(row.n)), row.what)
 		}
 	}
 }
@@ -243,9 +236,9 @@ func shellWord(text string) string {
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
-func (o Operator) printClosedPrefixes(s *admin.Status) {
+func (p printer) closedPrefixes(s *admin.Status) {
 	for _, c := range s.ClosedPrefixes {
-		o.say("  closed     the prefix %q refuses clients in %d of %d ensembles, until its %s has finished", c.Prefix, c.Ensembles, s.Ensembles.Total, c.For)
-		o.say("             Has that command stopped? %s", wayOut(c.Prefix, c.For))
+		p.say("  closed     the prefix %q refuses clients in %d of %d ensembles, until its %s has finished", c.Prefix, c.Ensembles, s.Ensembles.Total, c.For)
+		p.say("             Has that command stopped? %s", wayOut(c.Prefix, c.For))
 	}
 }

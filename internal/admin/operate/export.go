@@ -17,8 +17,8 @@ func (o Operator) Export(ctx context.Context, to io.Writer, dir, prefix string, 
 		return err
 	}
 	defer b.Close()
-	describeBackup(o, b, at)
-	bar := newBar(o, "keys read", b.Total().Keys)
+	o.print().describeBackup(b, at)
+	bar := o.print().newBar("keys read", b.Total().Keys)
 	keys, err := untilInterrupted(ctx, func() (int, error) { return b.Export(ctx, to, prefix, bar.show) })
 	if bar.end(); err != nil {
 		return fmt.Errorf("the export is incomplete: %w", err)

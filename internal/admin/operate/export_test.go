@@ -12,4 +12,4 @@ func (o Operator) BeginRestore(ctx context.Context, b *backup.Backup, req admin.
 	return o.restoring(ctx, RestoreOptions{InitRequest: req, Given: func(string) bool { return false }}.request(b))
 }
 
-var PlanAgain = planAgain
+var PlanAgain = Operator.planAgain

@@ -82,7 +82,7 @@ func (o Operator) ListFeeds(ctx context.Context, asJSON bool) error {
 	case len(list) == 0:
 		o.say("There are no feeds.")
 	}
-	o.printFeeds(list)
+	o.print().feeds(list)
 	return nil
 }
 
@@ -122,7 +122,7 @@ func (o Operator) restorePast(ctx context.Context, b *backup.Backup, cluster *ad
 	if err != nil {
 		return err
 	}
-	bar, room := newBar(o, "ensembles of feed "+name, b.Ensembles), f.MaxMemory*int64(max(len(cluster.Nodes), cluster.Peers))/int64(cluster.Peers)
+	bar, room := o.print().newBar("ensembles of feed "+name, b.Ensembles), f.MaxMemory*int64(max(len(cluster.Nodes), cluster.Peers))/int64(cluster.Peers)
 	bar.quietAtFirst()
 	trimmed, err := b.LoadFeed(ctx, meta.Feed{ID: f.ID, Name: name, Prefixes: f.Prefixes}, room, cluster.Import, bar.show)
 	if bar.end(); err != nil {
@@ -140,24 +140,24 @@ func termsOf(f admin.Feed) string {
 	if slices.Contains(f.Prefixes, "") {
 		keys = keysOf(admin.User{})
 	}
-	return fmt.Sprintf("%s, for %v or %s on each node", keys, f.Keep, humanize.IBytes(uint64(f.MaxMemory)))
+	return fmt.Sprintf("%s, for %v or %s on each node", keys, f.Keep, size(f.MaxMemory))
 }
 
-func (o Operator) printFeeds(list []admin.FeedStatus) {
+func (p printer) feeds(list []admin.FeedStatus) {
 	for _, f := range list {
-		o.say("  feed       %s has %s", f.Name, termsOf(f.Feed))
-		o.say("             entries: %s, in at most %s on a node", humanize.Comma(int64(f.Entries)), humanize.IBytes(uint64(f.Memory)))
+		p.say("  feed       %s has %s", f.Name, termsOf(f.Feed))
+		p.say("             entries: %s, in at most %s on a node", humanize.Comma(int64(f.Entries)), size(f.Memory))
 		if f.Recording < f.Ensembles {
-			o.say("             that is in the %d of %d ensembles which are known to record it", f.Recording, f.Ensembles)
+			p.say("             that is in the %d of %d ensembles which are known to record it", f.Recording, f.Ensembles)
 		}
 		if f.Groups == nil {
-			o.say("             its groups are unknown, since their ensemble is not serving")
+			p.say("             its groups are unknown, since their ensemble is not serving")
 		}
 		for _, g := range f.Groups {
 			age := time.Duration(g.LagSeconds * float64(time.Second)).Round(time.Millisecond)
-			o.say("             group %q is %s and %v behind, with %d pending; that is %.0f%% of the feed", g.Name, humanize.Comma(int64(g.Lag)), age, g.Pending, 100*g.Used)
+			p.say("             group %q is %s and %v behind, with %d pending; that is %.0f%% of the feed", g.Name, humanize.Comma(int64(g.Lag)), age, g.Pending, 100*g.Used)
 			if g.Warning != "" {
-				o.say("             group %q %s", g.Name, g.Warning)
+				p.say("             group %q %s", g.Name, g.Warning)
 			}
 		}
 	}

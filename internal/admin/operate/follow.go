@@ -98,7 +98,7 @@ func (f *follower) renew() bool {
 }
 
 func (f *follower) step(ctx context.Context) error {
-	cluster, m, err := describeCluster(ctx, f.Operator)
+	cluster, m, err := f.describeCluster(ctx)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func watchFounding(t *testing.T, status func(step, left int) admin.Status) error
 		t.Fatal(err)
 	}
 	defer client.Close()
-	_, err = followFounding(t.Context(), Operator{Client: client}, 250*time.Millisecond)
+	_, err = Operator{Client: client}.followFounding(t.Context(), 250*time.Millisecond)
 	return err
 }
 

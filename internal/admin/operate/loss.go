@@ -38,7 +38,7 @@ func (o Operator) AcceptLoss(ctx context.Context, opt LossOptions) error {
 	if len(ids) == 0 {
 		return errors.New("no ensemble has lost a majority of its disks, so there is nothing to give up; `tutti status` says what to do about anything that is unavailable")
 	}
-	o.printAtRisk(status, ids)
+	o.print().atRisk(status, ids)
 	if !opt.Confirmed {
 		return errors.New("nothing has changed; once you have made sure of that, and accept the loss, run the command again with --yes")
 	}
@@ -63,17 +63,17 @@ func (o Operator) AcceptLoss(ctx context.Context, opt LossOptions) error {
 		return fmt.Errorf("their slots are closed, and the cluster has a new address, which `tutti status` shows: %w", err)
 	}
 	status.Unavailable = slices.DeleteFunc(status.Unavailable, isClosed)
-	o.printOutages(status)
+	o.print().outages(status)
 	o.say("The cluster has a new name. Under the old one, clients can still use all other slots, but never these.")
-	o.printAddress(status.Address)
-	if err := (Resolver{o}).List(ctx); err != nil {
+	o.print().address(status.Address)
+	if err := o.ListUnresolved(ctx); err != nil {
 		o.say("%v", err)
 	}
-	o.printHowToOpen(status.Address, "These slots are")
+	o.print().howToOpen(status.Address, "These slots are")
 	return nil
 }
 
-func (o Operator) printAtRisk(s *admin.Status, ids []quorum.EnsembleID) {
+func (p printer) atRisk(s *admin.Status, ids []quorum.EnsembleID) {
 	var ranges []string
 	ensembles, run := 0, admin.View{}
 	for _, e := range s.Details {
@@ -87,7 +87,7 @@ func (o Operator) printAtRisk(s *admin.Status, ids []quorum.EnsembleID) {
 		}
 		ranges = append(ranges, slots(run))
 	}
-	o.say(`Most of the disks of %s are lost. Each would restart from its surviving peers, or empty
+	p.say(`Most of the disks of %s are lost. Each would restart from its surviving peers, or empty
 if it has none. Any acknowledged write to these slots may be lost: a sold seat may show as free,
 and a released one as held. Versions handed out before are never used again.
 If the lost disks still exist, do not go on: start their nodes on them instead, which loses nothing.
@@ -99,7 +99,7 @@ Slots: %s
 		for _, n := range s.Nodes {
 			known = append(known, n.Name)
 		}
-		o.say(`The root has lost most of its disks too, and would restart from the metadata that the other nodes
+		p.say(`The root has lost most of its disks too, and would restart from the metadata that the other nodes
 hold. That is safe only if the lost nodes never run again from their old data directories.
 They know of these nodes: %s.
 If the cluster has had any other, start that first. It may have the newest data, and is refused afterwards.
@@ -114,7 +114,7 @@ They may not have heard that a password was revoked, so named users lose all of 
 		}
 	}
 	slices.Sort(gone)
-	o.say(`First make sure, at the machines themselves, that each of %s is switched off or wiped.
+	p.say(`First make sure, at the machines themselves, that each of %s is switched off or wiped.
 One that is only paused, or out of reach, may still be selling the same seats.
 `, strings.Join(slices.Compact(gone), ", "))
 }

@@ -29,13 +29,13 @@ func (o Operator) Open(ctx context.Context) error {
 	if plan.Closed > 0 {
 		if status != nil {
 			status.Unavailable = slices.DeleteFunc(status.Unavailable, isClosed)
-			o.printOutages(status)
+			o.print().outages(status)
 		}
 		return fmt.Errorf("%s cannot be opened before they have restarted, and any others are open: run this again once they have", count(plan.Closed, "ensemble"))
 	}
 	o.say("The cluster is open to clients.")
 	if status != nil {
-		o.printAddress(status.Address)
+		o.print().address(status.Address)
 	}
 	o.reportRecovery(ctx)
 	return nil
@@ -52,13 +52,13 @@ func (o Operator) awaitOpenable(ctx context.Context, patience time.Duration) (*a
 	return o.await(ctx, StatusOptions{Wait: patience, orClosed: true})
 }
 
-func (o Operator) printAddress(a address.Cluster) {
-	o.say("Its address, for gateways, Go clients and tutti's commands:\n  %s", a)
+func (p printer) address(a address.Cluster) {
+	p.say("Its address, for gateways, Go clients and tutti's commands:\n  %s", a)
 }
 
-// printHowToOpen follows whatever has closed ensembles.
-func (o Operator) printHowToOpen(a address.Cluster, what string) {
-	o.say(`%s closed to clients, since sales may be missing.
+// howToOpen follows whatever has closed ensembles.
+func (p printer) howToOpen(a address.Cluster, what string) {
+	p.say(`%s closed to clients, since sales may be missing.
   1. Stop the gateways and applications, so that they forget what they have seen, and give them the new address.
   2. Put back from your own records what was sold, through a gateway that you then stop:
        tutti gateway --replay --listen 127.0.0.1:6390 --addr %s

@@ -40,7 +40,9 @@ type Operator struct {
 	Out    io.Writer
 }
 
-func (o Operator) say(format string, args ...any) { fmt.Fprintf(o.Out, format+"\n", args...) }
+func (o Operator) print() printer { return printer{o.Out} }
+
+func (o Operator) say(format string, args ...any) { o.print().say(format, args...) }
 
 func (o Operator) do(ctx context.Context, c admin.Command) (*admin.Plan, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -67,7 +69,7 @@ func (o Operator) create(ctx context.Context, req admin.InitRequest) error {
 	}
 	o.say("Created cluster %s: %s, %s of %s.", result.Cluster, count(result.Nodes, "node"),
 		count(req.Ensembles, "ensemble"), count(req.Peers, "peer"))
-	o.printAddress(result.Address)
+	o.print().address(result.Address)
 	for _, at := range result.Absent {
 		o.say("Left out %s, which did not answer. It can join later; then run `tutti rebalance`.", at)
 	}
@@ -76,10 +78,10 @@ func (o Operator) create(ctx context.Context, req admin.InitRequest) error {
 
 // awaitFounding returns when every ensemble of a new cluster has a leader and all its peers, and says what the cluster is good for.
 func (o Operator) awaitFounding(ctx context.Context) (*admin.Status, error) {
-	status, err := followFounding(ctx, o, foundingTimeout)
+	status, err := o.followFounding(ctx, foundingTimeout)
 	if err != nil {
 		if status != nil {
-			o.printOutages(status)
+			o.print().outages(status)
 		}
 		return nil, fmt.Errorf("the cluster exists, so do not create it again, but: %w", err)
 	}
@@ -87,14 +89,14 @@ func (o Operator) awaitFounding(ctx context.Context) (*admin.Status, error) {
 	if s := status.Survives; s != nil && s.Zones > 1 && len(s.Crowded) > 0 {
 		o.say("WARNING: the cluster does not survive the loss of a zone. %s", crowding(status))
 	}
-	warnOfMajority(o, status.PeersIn)
+	o.print().warnOfMajority(status.PeersIn)
 	o.say("After a power cut, an ensemble %s.%s", resuming(status), otherChoice(status))
 	return status, nil
 }
 
 // followFounding takes as long as the founding does, unless that stands still for giveUp. Only a new best counts
 // as progress, so ensembles that come and go cannot keep it waiting for ever.
-func followFounding(ctx context.Context, o Operator, giveUp time.Duration) (*admin.Status, error) {
+func (o Operator) followFounding(ctx context.Context, giveUp time.Duration) (*admin.Status, error) {
 	best, gained := 0, time.Now()
 	for {
 		status, err := o.await(ctx, StatusOptions{Wait: giveUp / 20, orClosed: true, whole: true})
@@ -141,8 +143,8 @@ func (o Operator) Rebalance(ctx context.Context, maxMoves int, dryRun, follow bo
 		o.say("The cluster is already even.")
 		return nil
 	}
-	o.printPlan(plan)
-	mentionSpared(o, plan)
+	o.print().plan(plan)
+	o.print().mentionSpared(plan)
 	switch {
 	case dryRun:
 		o.say("This was a dry run: nothing has changed.")
@@ -238,7 +240,7 @@ func (o Operator) Remove(ctx context.Context, nodes []string) error {
 		return nil
 	}
 	o.say("Running gateways and Go clients follow the cluster by themselves. Put its present address in their settings, for their next start.")
-	o.printAddress(status.Address)
+	o.print().address(status.Address)
 	return nil
 }
 
@@ -323,7 +325,7 @@ func (o Operator) reportRecovery(ctx context.Context) {
 	if status, err := o.await(ctx, StatusOptions{Wait: recoveryTimeout}); err == nil {
 		o.say("Every ensemble is serving.")
 	} else if status != nil {
-		o.printOutages(status)
+		o.print().outages(status)
 	}
 }
 

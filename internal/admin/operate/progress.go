@@ -26,7 +26,7 @@ var errInterrupted = errors.New("interrupted; the cluster goes on with the plan,
 // follow shows progress until nothing is left, or nothing has changed for giveUp, unless that
 // is zero. It outlasts any failure of the nodes that it asks.
 func (o Operator) follow(ctx context.Context, plan *admin.Plan, unit string, giveUp time.Duration, remaining func(*admin.Plan) (int, error)) (*admin.Plan, error) {
-	bar := newBar(o, unit, 0)
+	bar := o.print().newBar(unit, 0)
 	defer bar.end()
 	last, moved, explained := -1, time.Now(), false
 	for {
@@ -74,12 +74,12 @@ func (o Operator) explainStall(ctx context.Context) {
 		}
 	}
 	o.say("Still waiting: %d moving, %d queued, %s down %v.", status.Ensembles.Moving, status.Ensembles.Queued, count(len(down), "node"), down)
-	o.printOutages(status)
+	o.print().outages(status)
 }
 
 // A bar redraws one line on a terminal. Elsewhere it prints a line for each tenth.
 type bar struct {
-	o            Operator
+	to           printer
 	unit         string
 	live, open   bool
 	total, tenth int
@@ -88,9 +88,9 @@ type bar struct {
 }
 
 // newBar takes the total as far as it is known. It grows if more is ever left.
-func newBar(o Operator, unit string, total int) *bar {
-	f, ok := o.Out.(*os.File)
-	return &bar{o: o, unit: unit, total: total, live: ok && term.IsTerminal(int(f.Fd()))}
+func (p printer) newBar(unit string, total int) *bar {
+	f, ok := p.out.(*os.File)
+	return &bar{to: p, unit: unit, total: total, live: ok && term.IsTerminal(int(f.Fd()))}
 }
 
 // quietAtFirst is for one of several bars, of which most may be over at once.
@@ -105,17 +105,17 @@ func (b *bar) show(left int) {
 	filled := width * done / b.total
 	line := fmt.Sprintf("[%s%s] %d of %d %s", strings.Repeat("#", filled), strings.Repeat("-", width-filled), done, b.total, b.unit)
 	if b.live {
-		fmt.Fprintf(b.o.Out, "\r%s\x1b[K", line)
+		fmt.Fprintf(b.to.out, "\r%s\x1b[K", line)
 		b.open = true
 	} else if tenth := 10 * done / b.total; tenth > b.tenth {
 		b.tenth = tenth
-		b.o.say("%s", line)
+		b.to.say("%s", line)
 	}
 }
 
 func (b *bar) end() {
 	if b.open {
-		b.o.say("")
+		b.to.say("")
 		b.open = false
 	}
 }

@@ -47,7 +47,7 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 			return err
 		}
 		if slices.ContainsFunc(slices.Concat(plan.Nodes, end.Nodes), spared) {
-			if end, err = awaitSpared(ctx, o, plan, end); err != nil {
+			if end, err = o.awaitSpared(ctx, plan, end); err != nil {
 				return err
 			}
 			if end.Ordered != plan.Ordered {
@@ -55,7 +55,7 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 				return nil
 			}
 			// The root plans the rest by itself, unless the first moves took so long that it has stopped waiting.
-			if plan, err = planAgain(ctx, o, end); err != nil {
+			if plan, err = o.planAgain(ctx, end); err != nil {
 				return err
 			}
 			continue
@@ -87,16 +87,16 @@ func (o Operator) followRebalance(ctx context.Context, plan *admin.Plan, away []
 			}
 			return err
 		}
-		if plan, err = planAgain(ctx, o, end); err != nil {
+		if plan, err = o.planAgain(ctx, end); err != nil {
 			return err
 		}
 	}
 }
 
-func planAgain(ctx context.Context, o Operator, last *admin.Plan) (*admin.Plan, error) {
+func (o Operator) planAgain(ctx context.Context, last *admin.Plan) (*admin.Plan, error) {
 	plan, err := o.do(ctx, admin.Command{Verb: admin.Rebalance, Count: last.MaxMoves, Since: last.Revision})
 	if err == nil {
-		o.printPlan(plan)
+		o.print().plan(plan)
 	}
 	return plan, err
 }
@@ -106,17 +106,17 @@ func spared(l admin.Load) bool {
 	return l.Awaited && l.Aside && !l.Down && l.State == meta.Active.String()
 }
 
-func mentionSpared(o Operator, plan *admin.Plan) {
+func (p printer) mentionSpared(plan *admin.Plan) {
 	for _, l := range plan.Nodes {
 		if spared(l) {
-			o.say("%s is set aside, so it gets its share only if it is well again within ten minutes; tutti status says why.", l.Name)
+			p.say("%s is set aside, so it gets its share only if it is well again within ten minutes; tutti status says why.", l.Name)
 		}
 	}
 }
 
 // awaitSpared returns the plan once the nodes that were spared at the start of a rebalance or at its end are back,
 // or an operator has given another order.
-func awaitSpared(ctx context.Context, o Operator, start, end *admin.Plan) (*admin.Plan, error) {
+func (o Operator) awaitSpared(ctx context.Context, start, end *admin.Plan) (*admin.Plan, error) {
 	awaited := map[string]bool{}
 	for _, l := range slices.Concat(start.Nodes, end.Nodes) {
 		awaited[l.ID] = awaited[l.ID] || spared(l)

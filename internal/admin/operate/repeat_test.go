@@ -102,7 +102,7 @@ func TestARebalanceIsNotPlannedAgainAfterACancelThatItHasNotSeen(t *testing.T) {
 	last, err := follower.Client.Plan(ctx)
 	must(t, err)
 	must(t, command(admin.Command{Verb: admin.CancelMoves})(ctx, c.connect(c.Addrs()...)))
-	if _, err := operate.PlanAgain(ctx, follower, last); err == nil || !strings.Contains(err.Error(), notRepeated) {
+	if _, err := operate.PlanAgain(follower, ctx, last); err == nil || !strings.Contains(err.Error(), notRepeated) {
 		t.Error("it ends with", err)
 	}
 }

@@ -10,11 +10,8 @@ import (
 	"github.com/brightgate/tutti/internal/base/wait"
 )
 
-// Resolver deals with the requests across slots that wait for a verdict.
-type Resolver struct{ Operator }
-
-// List prints them.
-func (o Resolver) List(ctx context.Context) error {
+// ListUnresolved prints the requests across slots that wait for a verdict.
+func (o Operator) ListUnresolved(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	u, err := o.Client.Unresolved(ctx)
@@ -58,7 +55,7 @@ Otherwise: tutti resolve ID release`)
 }
 
 // Resolve gives one of them its verdict, and returns when its keys are free.
-func (o Resolver) Resolve(ctx context.Context, id string, apply bool) error {
+func (o Operator) Resolve(ctx context.Context, id string, apply bool) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for given := false; ; wait.For(ctx, pollEvery) {

@@ -64,7 +64,7 @@ func (o Operator) Restore(ctx context.Context, dir string, options RestoreOption
 	if req.LeastVersion > compat.Release.Newest {
 		return fmt.Errorf("the backup needs cluster version %d, and this release knows %v: use a newer one", req.LeastVersion, compat.Release)
 	}
-	describeBackup(o, b, options.At)
+	o.print().describeBackup(b, options.At)
 	if options.Check {
 		return nil
 	}
@@ -75,7 +75,7 @@ func (o Operator) Restore(ctx context.Context, dir string, options RestoreOption
 	if err != nil {
 		return err
 	}
-	bar := newBar(o, "keys", b.Total().Keys)
+	bar := o.print().newBar("keys", b.Total().Keys)
 	err = b.Load(ctx, cluster.Ensembles, cluster.Import, bar.show)
 	if bar.end(); err == nil {
 		err = o.restoreUsers(ctx, b.Users)
@@ -98,23 +98,23 @@ func (o Operator) Restore(ctx context.Context, dir string, options RestoreOption
 		}
 	}
 	if err == nil {
-		o.printHowToOpen(status.Address, "The cluster is")
+		o.print().howToOpen(status.Address, "The cluster is")
 	}
 	return err
 }
 
 // describeBackup is given the time that was asked for, or zero.
-func describeBackup(o Operator, b *backup.Backup, at time.Time) {
-	o.say("The backup is whole: %s, taken %s.", contents(b.Manifest), backup.Stamp(b.Started))
+func (p printer) describeBackup(b *backup.Backup, at time.Time) {
+	p.say("The backup is whole: %s, taken %s.", contents(b.Manifest), backup.Stamp(b.Started))
 	for _, file := range b.Skipped {
-		o.say("Warning: %s is damaged, so older files were read in its place. Check the disk.", file)
+		p.say("Warning: %s is damaged, so older files were read in its place. Check the disk.", file)
 	}
 	if !at.IsZero() {
-		o.say("That is the last cut at or before %s, and %v earlier.", backup.Stamp(at), at.Sub(b.Started).Truncate(time.Millisecond))
+		p.say("That is the last cut at or before %s, and %v earlier.", backup.Stamp(at), at.Sub(b.Started).Truncate(time.Millisecond))
 	}
-	warnOfClosedSlots(o, b.Manifest)
+	p.warnOfClosedSlots(b.Manifest)
 	for _, c := range b.Unfinished.List {
-		o.say("Warning: the %s of the prefix %q had not finished. A restore leaves that prefix closed until it has.", c.Name(), c.Prefix)
+		p.say("Warning: the %s of the prefix %q had not finished. A restore leaves that prefix closed until it has.", c.Name(), c.Prefix)
 	}
 }
 

@@ -7,8 +7,8 @@ import (
 	"github.com/brightgate/tutti/internal/admin"
 )
 
-// printSurvival is the part of the summary that says what failure the cluster would serve through.
-func (o Operator) printSurvival(status *admin.Status) {
+// survival is the part of the summary that says what failure the cluster would serve through.
+func (p printer) survival(status *admin.Status) {
 	s := status.Survives
 	if s == nil {
 		return
@@ -16,39 +16,39 @@ func (o Operator) printSurvival(status *admin.Status) {
 	nodes := "the loss of any " + count(s.Nodes, "node")
 	switch {
 	case s.Nodes == 0 && s.Divided > 0:
-		o.say("  survives   NO further failure: some ensemble depends on one node")
+		p.say("  survives   NO further failure: some ensemble depends on one node")
 	case s.Nodes == 0:
-		o.say("  survives   NO further failure: some ensemble needs every peer that it has left")
+		p.say("  survives   NO further failure: some ensemble needs every peer that it has left")
 	case s.Zones <= 1:
-		o.say("  survives   %s, but not of a zone, since all are in one", nodes)
+		p.say("  survives   %s, but not of a zone, since all are in one", nodes)
 	case len(s.Vital) == 0 && len(s.ClockZones) > 0:
-		o.say("  survives   %s; the loss of a zone stops no ensemble, but may stop dates", nodes)
+		p.say("  survives   %s; the loss of a zone stops no ensemble, but may stop dates", nodes)
 	case len(s.Vital) == 0:
-		o.say("  survives   %s, or of any one zone", nodes)
+		p.say("  survives   %s, or of any one zone", nodes)
 	default:
-		o.say("  survives   %s, but NOT of %s", nodes, zones(s.Vital))
+		p.say("  survives   %s, but NOT of %s", nodes, zones(s.Vital))
 	}
 	if s.Zones > 1 && len(s.ClockZones) > 0 {
 		var names []string
 		for _, zone := range s.ClockZones {
 			names = append(names, zoneName(zone))
 		}
-		o.say("             Dates (EXAT, PXAT) would be refused without %s: half of all nodes must be running to tell the time.", strings.Join(names, " or "))
+		p.say("             Dates (EXAT, PXAT) would be refused without %s: half of all nodes must be running to tell the time.", strings.Join(names, " or "))
 	}
 	if s.ClockNodes < s.Nodes {
-		o.say("             Dates (EXAT, PXAT) would be refused without %s more: start or remove the nodes that are down.", count(s.ClockNodes+1, "node"))
+		p.say("             Dates (EXAT, PXAT) would be refused without %s more: start or remove the nodes that are down.", count(s.ClockNodes+1, "node"))
 	}
 	if s.Zones > 1 && len(s.Crowded) > 0 {
-		o.say("             %s", crowding(status))
+		p.say("             %s", crowding(status))
 	}
 	if s.Misplaced > 0 && status.Ensembles.Moving+status.Ensembles.Queued == 0 && status.LostZone == "" {
-		o.say("             The peers of %s are not in the zones that were chosen. Start any nodes that those lack, and then: tutti rebalance", count(s.Misplaced, "ensemble"))
+		p.say("             The peers of %s are not in the zones that were chosen. Start any nodes that those lack, and then: tutti rebalance", count(s.Misplaced, "ensemble"))
 	}
 	if s.Divided > 0 {
-		o.say("             Some peers of %s do not hear each other.", count(s.Divided, "ensemble"))
+		p.say("             Some peers of %s do not hear each other.", count(s.Divided, "ensemble"))
 	}
 	if s.Short > 0 {
-		o.say("             Fewer than %s in %s. Start more nodes: they are given peers as they join.", count(status.Peers, "peer"), count(s.Short, "ensemble"))
+		p.say("             Fewer than %s in %s. Start more nodes: they are given peers as they join.", count(status.Peers, "peer"), count(s.Short, "ensemble"))
 	}
 }
 

@@ -38,17 +38,17 @@ func (o Operator) Top(ctx context.Context, asJSON bool) error {
 	for _, f := range r.Findings {
 		o.say("\n%s: %s\n  %s", f.Title, f.What, f.Advice)
 	}
-	o.printFlows(m)
-	o.printHottest(m)
+	o.print().flows(m)
+	o.print().hottest(m)
 	var nodes []string
 	for _, n := range r.Nodes[:min(len(r.Nodes), 10)] {
 		nodes = append(nodes, row(n.Name, ms(n.Syncs.Mean), ms(n.RoundTrips.P50), ms(n.Writes.P99), int(n.Writes.PerSecond), int(n.Reads.PerSecond)))
 	}
-	o.table(row("NODE, SLOWEST DISK FIRST", "SYNC", "ROUND TRIP", "WRITE P99", "WRITES/S", "READS/S"), nodes)
+	o.print().table(row("NODE, SLOWEST DISK FIRST", "SYNC", "ROUND TRIP", "WRITE P99", "WRITES/S", "READS/S"), nodes)
 	return nil
 }
 
-func (o Operator) printFlows(m *activity.Moment) {
+func (p printer) flows(m *activity.Moment) {
 	flow := func(name string, f activity.Flow) string {
 		return row(name, fmt.Sprintf("%.1f", f.PerSecond), ms(f.P50), ms(f.P99))
 	}
@@ -56,15 +56,15 @@ func (o Operator) printFlows(m *activity.Moment) {
 	for _, code := range slices.Sorted(maps.Keys(m.Errors)) {
 		flows = append(flows, flow(code+" errors", activity.Flow{PerSecond: m.Errors[code]}))
 	}
-	o.table(row("REQUESTS", "PER SECOND", "P50", "P99"), flows)
-	o.say("Times are measured inside the nodes, and leave out any wait for one that is paused.")
+	p.table(row("REQUESTS", "PER SECOND", "P50", "P99"), flows)
+	p.say("Times are measured inside the nodes, and leave out any wait for one that is paused.")
 	if s := m.Stages; len(s) > 0 {
-		o.say("\nThe mean write waits %s to start, %s for its leader's sync, %s more for a majority, and %s to be answered.",
+		p.say("\nThe mean write waits %s to start, %s for its leader's sync, %s more for a majority, and %s to be answered.",
 			ms(s["start"]), ms(s["sync"]), ms(s["majority"]), ms(s["reply"]))
 	}
 }
 
-func (o Operator) printHottest(m *activity.Moment) {
+func (p printer) hottest(m *activity.Moment) {
 	item := func(name string, l hot.Load, example string) string {
 		const seconds = int64(activity.Step / time.Second)
 		return row(name, fmt.Sprintf("%d%%", 100*l.Requests/m.Total.Requests), l.Requests/seconds, l.Writes/seconds, l.Bytes/seconds>>10, example)
@@ -78,7 +78,7 @@ func (o Operator) printHottest(m *activity.Moment) {
 	}
 	show := func(title string, rows []string) {
 		if len(rows) > 0 {
-			o.table(row(title, "SHARE", "REQUESTS/S", "WRITES/S", "KIB/S", "FOR EXAMPLE"), rows)
+			p.table(row(title, "SHARE", "REQUESTS/S", "WRITES/S", "KIB/S", "FOR EXAMPLE"), rows)
 		}
 	}
 	show("TAG", tags)

@@ -7,14 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/protocol/compat"
 )
-
-// Upgrade has the commands of tutti upgrade.
-type Upgrade struct{ Operator }
 
 // releaseGroup is the nodes that run one release.
 type releaseGroup struct {
@@ -35,8 +31,8 @@ func groupByRelease(nodes []*admin.NodeStatus) (groups []releaseGroup) {
 	return groups
 }
 
-// Show prints the nodes' releases, the cluster's version and the next step. It needs no root.
-func (o Upgrade) Show(ctx context.Context, asJSON bool) error {
+// ShowUpgrade prints the nodes' releases, the cluster's version and the next step. It needs no root.
+func (o Operator) ShowUpgrade(ctx context.Context, asJSON bool) error {
 	status, err := o.Client.Status(ctx, false)
 	if err != nil {
 		return err
@@ -56,7 +52,7 @@ func (o Upgrade) Show(ctx context.Context, asJSON bool) error {
 	for _, g := range groups {
 		rows = append(rows, row(cmp.Or(g.Release, "NOT ANSWERING"), g.Knows, someOf(g.Nodes)))
 	}
-	o.table(row("RELEASE", "KNOWS", "NODES"), rows)
+	o.print().table(row("RELEASE", "KNOWS", "NODES"), rows)
 	return nil
 }
 
@@ -85,16 +81,8 @@ func whyNotFinalized(u admin.Upgrade) string {
 	return fmt.Sprintf("Version %d is being finalized, so there is no way back.\n%s", u.Target, waits)
 }
 
-func someOf(names []string) string {
-	const most = 12
-	if len(names) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
-	}
-	return strings.Join(names, ", ")
-}
-
 // Finalize takes the cluster to the newest version that its nodes know, and returns when it is there.
-func (o Upgrade) Finalize(ctx context.Context) error {
+func (o Operator) Finalize(ctx context.Context) error {
 	status, err := o.Client.Status(ctx, false)
 	if err != nil {
 		return err

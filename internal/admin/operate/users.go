@@ -55,7 +55,7 @@ func (o Operator) AddUser(ctx context.Context, user admin.User, password string)
 		o.say("%s has the role %s, on %s.", user.Name, user.Role, keysOf(user))
 	}
 	if user.MaxMemory > 0 || user.MaxWrites > 0 {
-		o.sayLimits(user)
+		o.print().limits(user)
 	}
 	return err
 }
@@ -64,12 +64,12 @@ func (o Operator) AddUser(ctx context.Context, user admin.User, password string)
 func (o Operator) SetLimits(ctx context.Context, name string, memory, writes *int64) error {
 	user, err := o.makeChange(ctx, admin.UserChange{Verb: admin.SetLimits, User: admin.User{Name: name}, MaxMemory: memory, MaxWrites: writes}, "")
 	if err == nil {
-		o.sayLimits(user)
+		o.print().limits(user)
 	}
 	return err
 }
 
-func (o Operator) sayLimits(user admin.User) {
+func (p printer) limits(user admin.User) {
 	memory, writes := "any amount of memory", "any number of writes"
 	if user.MaxMemory > 0 {
 		memory = size(user.MaxMemory) + " of memory"
@@ -77,10 +77,8 @@ func (o Operator) sayLimits(user admin.User) {
 	if user.MaxWrites > 0 {
 		writes = count(int(user.MaxWrites), "write")
 	}
-	o.say("%s may have %s, and make %s a second.", user.Name, memory, writes)
+	p.say("%s may have %s, and make %s a second.", user.Name, memory, writes)
 }
-
-func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
 
 // RotatePassword gives a user one more password.
 func (o Operator) RotatePassword(ctx context.Context, name, password string) error {

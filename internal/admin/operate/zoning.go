@@ -14,9 +14,9 @@ func (o Operator) SetZoning(ctx context.Context, peersIn *meta.Quotas, leadersIn
 		return err
 	}
 	o.say("Zones: %s.", zoning(plan.Zoning))
-	warnOfMajority(o, plan.PeersIn)
+	o.print().warnOfMajority(plan.PeersIn)
 	if !plan.Done {
-		o.printPlan(plan)
+		o.print().plan(plan)
 		o.say("Started. To follow it: tutti rebalance --wait")
 		return nil
 	}
@@ -24,9 +24,9 @@ func (o Operator) SetZoning(ctx context.Context, peersIn *meta.Quotas, leadersIn
 	return err
 }
 
-func warnOfMajority(o Operator, quotas meta.Quotas) {
+func (p printer) warnOfMajority(quotas meta.Quotas) {
 	if zone := quotas.Majority(); zone != "" {
-		o.say("WARNING: zone %s has a majority, so a sale can be confirmed before any other zone has it. "+
+		p.say("WARNING: zone %s has a majority, so a sale can be confirmed before any other zone has it. "+
 			"While that zone is down nothing is served, and losing it for good can lose sales.", zone)
 	}
 }

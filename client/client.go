@@ -2,9 +2,11 @@
 //
 //	c, err := client.Dial(ctx, client.Options{Addrs: []string{"127.0.0.1:7379"}})
 //	...
-//	version, err := c.CompareAndSet(ctx, 10*time.Minute,
-//		client.Item{Key: "{row7}:a", Value: []byte("hold:ann")},
-//		client.Item{Key: "{row7}:b", Value: []byte("hold:ann")})
+//	var hold client.Basket
+//	for _, seat := range []string{"{row7}:a", "{row9}:c"} {
+//		hold.IfVersion(seat, 0).Set(seat, []byte("hold:ann-1"), 10*time.Minute)
+//	}
+//	_, err = c.Submit(ctx, client.Request{Key: "req:{row7}:" + rand.Text()}, &hold)
 //
 // A Client is safe for concurrent use, and one is enough for a process: calls made at the same
 // time share connections and packets. It follows leaders as they change, and retries whatever

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"regexp"
@@ -80,25 +81,31 @@ func (e exchange) send(ctx context.Context, gateway *redis.Client) string {
 	return prefix + string(text)
 }
 
-// contents returns every key's value and version.
-func contents(ctx context.Context, t *testing.T, gateway *redis.Client) map[string]string {
+// contents returns what a read, such as GET, gives for every key but those of requests.
+func contents(ctx context.Context, t *testing.T, gateway *redis.Client, read string) map[string]string {
 	all := map[string]string{}
 	keys := gateway.Scan(ctx, 0, "*", 1000).Iterator()
 	for keys.Next(ctx) {
-		all[keys.Val()] = exchange{words: []string{"CAS.GET", keys.Val()}}.send(ctx, gateway)
+		if key := keys.Val(); !strings.HasPrefix(key, "req:") {
+			all[key] = exchange{words: []string{read, key}}.send(ctx, gateway)
+		}
 	}
 	devtest.Must(t, keys.Err())
 	return all
 }
 
+func startForReader(t *testing.T, cfg devcluster.Config) (context.Context, *redis.Client) {
+	t.Parallel()
+	addr := devtest.Gateway(t, devtest.Start(t, cfg)).Addr
+	gateway := redis.NewClient(&redis.Options{Addr: addr, Protocol: 2, ReadTimeout: devtest.Patience})
+	t.Cleanup(func() { gateway.Close() })
+	return devtest.Context(t), gateway
+}
+
 // follow does what a reader of the pages does, through a gateway. It also sends each named request again: at once, as
 // a library would, and after all the others, as a late copy. Neither may get another answer, or change a key.
 func follow(t *testing.T, cfg devcluster.Config, pages ...string) {
-	t.Parallel()
-	ctx := devtest.Context(t)
-	addr := devtest.Gateway(t, devtest.Start(t, cfg)).Addr
-	gateway := redis.NewClient(&redis.Options{Addr: addr, Protocol: 2, ReadTimeout: devtest.Patience})
-	defer gateway.Close()
+	ctx, gateway := startForReader(t, cfg)
 	resend := func(answered exchange) {
 		if again := answered.send(ctx, gateway); again != answered.reply {
 			t.Errorf("%s gave %s, but its copy gives %s", answered.words, answered.reply, again)
@@ -121,11 +128,11 @@ func follow(t *testing.T, cfg devcluster.Config, pages ...string) {
 			}
 		}
 	}
-	before := contents(ctx, t, gateway)
+	before := contents(ctx, t, gateway, "CAS.GET")
 	for _, answered := range named {
 		resend(answered)
 	}
-	if after := contents(ctx, t, gateway); !maps.Equal(before, after) {
+	if after := contents(ctx, t, gateway, "CAS.GET"); !maps.Equal(before, after) {
 		t.Errorf("late copies have changed the keys from\n%v\nto\n%v", before, after)
 	}
 }
@@ -137,6 +144,33 @@ func TestTheCommandsOfTheTutorialAndTheREADMEGiveTheirReplies(t *testing.T) {
 
 func TestTheRecipesGiveTheirReplies(t *testing.T) {
 	follow(t, devcluster.Config{Nodes: 3, Lease: 2 * time.Second}, "docs/keys.md")
+}
+
+// Before each hold that wins, another fan makes the same one, with a short timer, and walks away.
+func TestARecipesHoldThatRunsOutLeavesEverythingAsItWas(t *testing.T) {
+	ctx, gateway := startForReader(t, devcluster.Config{Nodes: 1, Lease: 2 * time.Second})
+	holds := 0
+	for _, e := range exchangesOf(t, "docs/keys.md") {
+		if slices.Contains(e.words, "600000") && strings.HasPrefix(e.reply, "[1,") {
+			holds++
+			brief := exchange{strings.Fields(strings.ReplaceAll(strings.Join(e.words, " "), "600000", "1500")), e.reply}
+			brief.words[1] += "-abandoned"
+			before := contents(ctx, t, gateway, "GET")
+			if reply := brief.send(ctx, gateway); !brief.agrees(reply) {
+				t.Fatalf("%s gives %s", brief.words, reply)
+			}
+			devtest.Must(t, devcluster.Until(ctx, 100*time.Millisecond, func() error {
+				if after := contents(ctx, t, gateway, "GET"); !maps.Equal(before, after) {
+					return fmt.Errorf("%s has changed the keys from\n%v\nto\n%v", brief.words, before, after)
+				}
+				return nil
+			}))
+		}
+		e.send(ctx, gateway)
+	}
+	if holds < 5 {
+		t.Errorf("only %d holds were found on the page", holds)
+	}
 }
 
 func TestTheCommandsOfTheReferenceGiveTheirReplies(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 
 func (s *Server) ready(r *http.Request) (health, error) {
 	n := s.node.Load()
-	if err := s.checkup.Get(func() (error, time.Duration) { return s.examineSelf(), checkupLasts }); err != nil {
+	if err := s.checkup.Get(func() (time.Duration, error) { return checkupLasts, s.examineSelf() }); err != nil {
 		return health{}, err
 	}
 	switch {

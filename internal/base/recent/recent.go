@@ -14,11 +14,11 @@ type Value[T any] struct {
 }
 
 // Get returns the latest answer while that lasts, and otherwise calls find, which also says how long its answer lasts.
-func (v *Value[T]) Get(find func() (T, time.Duration)) T {
+func (v *Value[T]) Get(find func() (lasts time.Duration, answer T)) T {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if !time.Now().Before(v.until) {
-		latest, lasts := find()
+		lasts, latest := find()
 		v.latest, v.until = latest, time.Now().Add(lasts)
 	}
 	return v.latest

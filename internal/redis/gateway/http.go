@@ -60,7 +60,7 @@ func (g *Gateway) accepts(r *http.Request) bool {
 
 // reachesCluster reports whether any node answers. Anybody may ask, so an answer is reused for a while.
 func (g *Gateway) reachesCluster() bool {
-	return g.reachable.Get(func() (bool, time.Duration) {
+	return g.reachable.Get(func() (time.Duration, bool) {
 		// Kubernetes gives a probe one second.
 		const patience = 500 * time.Millisecond
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
@@ -70,7 +70,7 @@ func (g *Gateway) reachesCluster() bool {
 			probe.Close()
 		}
 		// Only a node that is in a cluster asks for a password.
-		return err == nil || lastingError(err) != nil, trustFor
+		return trustFor, err == nil || lastingError(err) != nil
 	})
 }
 

@@ -63,8 +63,9 @@ func serveInfo(c *conn, args command.Args) *wire.Error {
 // recentCount keeps a count for a hundred times as long as it took, up to a second. Some clients send INFO on
 // every new connection, and a storm of those must not be costly.
 func recentCount[T any](kept *recent.Value[T], count func() T) T {
-	return kept.Get(func() (T, time.Duration) {
+	return kept.Get(func() (time.Duration, T) {
 		began := time.Now()
-		return count(), min(100*time.Since(began), time.Second)
+		counted := count()
+		return min(100*time.Since(began), time.Second), counted
 	})
 }

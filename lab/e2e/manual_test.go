@@ -85,8 +85,8 @@ func (e exchange) send(ctx context.Context, gateway *redis.Client) string {
 func contents(ctx context.Context, t *testing.T, gateway *redis.Client, read string) map[string]string {
 	all := map[string]string{}
 	keys := gateway.Scan(ctx, 0, "*", 1000).Iterator()
-	for keys.Next(ctx) {
-		if key := keys.Val(); !strings.HasPrefix(key, "req:") {
+	for key := range keys.Vals(ctx) {
+		if !strings.HasPrefix(key, "req:") {
 			all[key] = exchange{words: []string{read, key}}.send(ctx, gateway)
 		}
 	}

@@ -108,7 +108,7 @@ func (j *judge) test(ctx context.Context, m mutant, suite string, args ...string
 	// The test of a known bug also fails when that bug no longer shows, which almost any change can bring about.
 	args = append([]string{"test", suite, "-json", "-count=1", "-vet=off", "-skip=^TestKnown", fmt.Sprint("-timeout=", timeout)}, args...)
 	if suite == simulator {
-		args = append(args, "-failures=1", fmt.Sprint("-seeds=", *seeds))
+		args = append(args, "-all", "-failures=1", fmt.Sprint("-seeds=", *seeds))
 	}
 	ctx, kill := context.WithCancel(ctx)
 	defer kill()

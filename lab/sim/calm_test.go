@@ -65,7 +65,7 @@ func TestOrdinaryNoiseMovesNothing(t *testing.T) {
 					if testing.Short() {
 						length /= 30
 					}
-					s.sell(length, notYet)
+					s.sell(sample(length), notYet)
 					changes := s.changesOfLeader() - before
 					s.require(s.timesSetAside() == 0 && changes == 0, "%d nodes were set aside, and %d leaders changed", s.timesSetAside(), changes)
 				})
@@ -141,6 +141,7 @@ func TestLostPacketsCountEvenIfNoRoundTripShowsThem(t *testing.T) {
 
 func TestEveryLagIsRoutedAroundInTime(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	for _, name := range slices.Sorted(maps.Keys(lags)) {
 		var took []time.Duration
 		// Each trial begins at another point of the rounds.
@@ -161,6 +162,7 @@ func TestEveryLagIsRoutedAroundInTime(t *testing.T) {
 // In any one window, some node has had several of these pauses and most others none.
 func TestLongPausesOnEveryNodeSetNobodyAside(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	onFive(t, func(s *story, cast []*node) {
 		for _, n := range cast {
 			n.pauseAtRandom(120*ms, 2*time.Second)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 
@@ -126,12 +127,30 @@ func (d *disk) hasFrom(first int, b batch) bool {
 
 // keepsOwnRecords reports whether the log says the same of the node itself as all the batches ever synced do.
 func (d *disk) keepsOwnRecords() bool {
-	loadOwn := func(from int) *core.Image {
-		log := (&disk{synced: d.synced, start: from}).log()
-		image, _ := load(slices.DeleteFunc(log, func(r record) bool { return r.partition != 0 }))
-		return image
+	return d.start == 0 || reflect.DeepEqual(d.ownFrom(0), d.ownFrom(d.start))
+}
+
+// own is what a log says of the node itself. Its layout is not loaded, since that makes room for every possible peer.
+type own struct {
+	layout string
+	image  core.Image
+	err    error
+}
+
+func (d *disk) ownFrom(first int) *own {
+	o, layoutTag := new(own), d.synced[0].records[0].bytes[0]
+	for _, b := range d.synced[first:] {
+		for _, r := range b.records {
+			switch {
+			case r.partition != 0:
+			case r.bytes[0] == layoutTag:
+				o.layout = r.bytes
+			default:
+				o.err = cmp.Or(o.err, o.image.Load(0, []byte(r.bytes)))
+			}
+		}
 	}
-	return d.start == 0 || reflect.DeepEqual(loadOwn(0), loadOwn(d.start))
+	return o
 }
 
 func (d *disk) load() (*core.Image, error) { return load(d.log()) }

@@ -360,7 +360,7 @@ var minorityFaults = []func(s *story, n *node) (cure func()){
 func TestATenMinuteHoldIsUnderASecondLateWhileOnlyAMinorityFails(t *testing.T) {
 	t.Parallel()
 	var lateness []time.Duration
-	for seed := range cmp.Or(*holdSeeds, 6) {
+	for seed := range cmp.Or(*holdSeeds, sample[uint64](6)) {
 		s := &story{world: newWorld(*firstSeed+seed, nil)}
 		s.params = calm(5, 5)
 		s.ensembles, s.lease, s.tokens = 1, 350*ms, seed%2 == 0

@@ -14,6 +14,7 @@ func (s *story) rootFounders() []*node {
 
 func TestANewClusterGoesOnWithoutFoundersThatGetNoData(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	for _, c := range []struct{ nodes, first, deaf int }{{3, 0, 1}, {3, 2, 1}, {5, 0, 1}, {5, 2, 1}, {5, 3, 2}, {7, 0, 2}} {
 		tell(t, fleetOf(c.nodes, 5, 4), func(s *story) {
 			s.drop(all(data, to(s.rootFounders()[c.first:][:c.deaf]...)))

@@ -138,6 +138,7 @@ func TestANodeThatWakesGetsItsHottestLeadershipLast(t *testing.T) {
 // Of the fifteen nodes, only five may lead, and each ensemble has one or two of those.
 func TestHotEnsemblesSpreadOverTheLeadersZone(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	for giver := range 3 {
 		p := fleetOf(15, 5, 48)
 		p.zones = 3

@@ -231,7 +231,7 @@ func TestAnAwaitedFollowerKeepsItsStateUnlessAQuorumOfOthersHasAsMuch(t *testing
 
 func TestAwaitedFollowersCatchUpInPlaceThroughCrashesAndCuts(t *testing.T) {
 	t.Parallel()
-	for seed := range *generatedSizes {
+	for seed := range sample(*generatedSizes) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 2))
 			withTwoBehind(t, func(s *story, cast []*node) {

@@ -93,6 +93,7 @@ func TestKnownR6APausingNodeAmongNoisyOnesLeadsForOver3s(t *testing.T) {
 // About one trial in two hundred is late, because some link has happened to lose nothing.
 func TestKnownR6TwoNodesThatLosePacketsLeadForOver3s(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	var failure error
 	for i := 0; i < 5000 && failure == nil; i++ {
 		if took := leadOfTwoLossyNodes(t, i); took > 3*time.Second {

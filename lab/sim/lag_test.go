@@ -228,6 +228,7 @@ func TestAZoneThatHasAlwaysBeenFarAwayIsNotSlow(t *testing.T) {
 
 func TestAZoneThatHasMovedALittleFurtherAwayReturns(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	for name, c := range map[string]struct {
 		others, own string
 		delay       time.Duration
@@ -270,7 +271,7 @@ func TestTwoNodesThatLosePacketsAreFoundInTime(t *testing.T) {
 	t.Parallel()
 	late := 0
 	const trials = 300
-	for i := range trials {
+	for i := range sample(trials) {
 		if leadOfTwoLossyNodes(t, i) > 3*time.Second {
 			late++
 		}

@@ -113,7 +113,7 @@ func TestElectionsEndOnSlowDisksThatAreInUse(t *testing.T) {
 func TestACandidateKeepsItsVotersWhileItWaitsForASlowPromise(t *testing.T) {
 	t.Parallel()
 	for i := range 16 {
-		if testing.Short() && i != 6 { // the trial that first showed it
+		if (testing.Short() || sampling()) && i != 6 { // the trial that first showed it
 			continue
 		}
 		tell(t, fleetOf(5, 5, 10), func(s *story) {

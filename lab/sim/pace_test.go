@@ -41,6 +41,7 @@ func TestANodeWhoseElectionsAreSlowStartsFewAtATime(t *testing.T) {
 
 func TestANodeThatWinsItsElectionsIsNotHeldBack(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	p := calm(3, 3)
 	p.ensembles = 1200
 	tell(t, p, func(s *story) {

@@ -69,6 +69,7 @@ func (w *world) recount(holder func(quorum.EnsembleID) *node) []quota.Statement 
 
 func TestEveryNodeKnowsWhatEachUserHasAfterAnyFaults(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	for seed := range uint64(80) {
 		w := newSeededWorld(seed, nil)
 		if err := w.try(func() {

@@ -17,6 +17,7 @@ import (
 // The noise is the one that TestOrdinaryNoiseMovesNothing calls ordinary.
 func TestOrdinaryNoiseHidesNoLag(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	for _, name := range slices.Sorted(maps.Keys(lags)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -175,7 +176,7 @@ func TestAStuckLeaderGivesWayWhateverElseIsSetAside(t *testing.T) {
 			"large packets": func(n *node) filter { return all(large, touching(n)) },
 		} {
 			var took []time.Duration
-			for i := range 6 {
+			for i := range sample(6) {
 				onFive(t, func(s *story, cast []*node) {
 					background(cast)
 					s.sell(5*time.Second+time.Duration(i)*23*ms, notYet)
@@ -198,6 +199,7 @@ func TestAStuckLeaderGivesWayWhateverElseIsSetAside(t *testing.T) {
 // The node may make only 1,500 handovers a second, so they take longer than a lease.
 func TestASlowNodeWithManyLeadershipsHandsThemAllOver(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	if testing.Short() {
 		t.Skip("thousands of ensembles take long to simulate")
 	}
@@ -240,7 +242,7 @@ func TestANodeThatIsSetAsideDoesNotRaiseTheNorm(t *testing.T) {
 func TestFailoverAfterRestarts(t *testing.T) {
 	t.Parallel()
 	var slow []string
-	const trials = 150
+	trials := sample(150)
 	for i := range trials {
 		onFive(t, func(s *story, cast []*node) {
 			s.sell(time.Duration(i)*23*ms, notYet)

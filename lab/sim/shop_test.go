@@ -19,6 +19,7 @@ var shopRate = flag.Int("shop-rate", 4000, "orders a second in TestAShopOnOneCon
 // and the waits are those that the order sent imposes.
 func TestAShopOnOneConnection(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	const commit = 2500 * time.Microsecond
 	p := calm(3, 3)
 	p.ensembles, p.syncTime, p.latency = 64, 2*ms, ms/4
@@ -34,6 +35,7 @@ func TestAShopOnOneConnection(t *testing.T) {
 // Three connections share the sale, as after the loss of the nearest zone on the bad day.
 func TestKnownL90PipelinedOrdersFallBehindAtADistantSoldOutPool(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	var failure error
 	p := calm(3, 3)
 	p.ensembles, p.syncTime, p.latency, p.lease = 64, 60*ms, ms/4, admin.DefaultLease

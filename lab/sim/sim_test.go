@@ -27,7 +27,7 @@ var (
 	traceScript = flag.Bool("story", false, "trace the scripts")
 )
 
-// An ordinary go test runs the first fixedSlice seeds of Run, and the first hardshipSlice of RunHardship.
+// The whole suite has the first fixedSlice seeds of Run, and the first hardshipSlice of RunHardship.
 const fixedSlice, hardshipSlice = 1500, 200
 
 // rare is what the fixed slice must reach besides every fault and task. A simulator that has
@@ -65,9 +65,9 @@ func TestHardships(t *testing.T) {
 
 // playSeeds runs a fixed slice of seeds, or those that the flags ask for. Together they must reach all that is wanted.
 func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, replayTest string, slice uint64, wanted []string) {
-	count := cmp.Or(*seedCount, slice)
+	count := cmp.Or(*seedCount, sample(slice))
 	if testing.Short() {
-		count /= 50
+		count = cmp.Or(*seedCount, slice) / 50
 	}
 	var (
 		mu               sync.Mutex
@@ -115,6 +115,7 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, replayTest stri
 // these no longer reach theirs. So a bug that a seed finds needs a script, and a deliberate bug that it catches.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	for _, seed := range []uint64{114322, 169288, 182797, 188997, 201632, 208478, 273509, 287763, 380262, 427990, 432207, 473425,
 		547743, 558319, 634869, 646394, 758136, 844677, 881714, 884307, 903350, 921871, 1012165, 1026757, 1087794, 1132837, 1141079, 1184271, 2133011,
 		2027027908, 2027032737} {
@@ -141,7 +142,7 @@ func replay(t *testing.T, run func(uint64, io.Writer) Result) {
 
 func TestSameSeedSameRun(t *testing.T) {
 	t.Parallel()
-	for seed := uint64(1); seed <= 10; seed++ {
+	for seed := uint64(1); seed <= sample[uint64](10); seed++ {
 		var first, second bytes.Buffer
 		quiet, a, b := Run(seed, nil), Run(seed, &first), Run(seed, &second)
 		if quiet.Fingerprint != a.Fingerprint || a.Fingerprint != b.Fingerprint || !bytes.Equal(first.Bytes(), second.Bytes()) {

@@ -10,14 +10,14 @@ import (
 	"time"
 )
 
-// watchedSlice is how many seeds an ordinary go test runs with subscribers.
+// watchedSlice is how many seeds the whole suite runs with subscribers.
 const watchedSlice = 300
 
 func TestWatchedSeeds(t *testing.T) {
 	t.Parallel()
-	count := cmp.Or(*seedCount, watchedSlice)
+	count := cmp.Or(*seedCount, sample[uint64](watchedSlice))
 	if testing.Short() {
-		count /= 20
+		count = cmp.Or(*seedCount, watchedSlice) / 20
 	}
 	var mu sync.Mutex
 	reached := map[string]int{}

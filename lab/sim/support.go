@@ -2,6 +2,7 @@ package sim
 
 import (
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -16,7 +17,8 @@ func (w *world) checkSupport(giver *node) {
 		if taker == giver {
 			continue
 		}
-		w.checkLapse(giver, taker)
+		given := beliefs.Neighbour(taker.id)
+		w.checkLapse(giver, taker, &given)
 		if !taker.up() {
 			continue
 		}
@@ -25,7 +27,6 @@ func (w *world) checkSupport(giver *node) {
 			continue
 		}
 		generation := grant.Generation()
-		given := beliefs.Neighbour(taker.id)
 		kept := given.Supported && given.Count == generation.Count
 		if generation.Boot != giver.bootID {
 			kept = now < giver.core.Leases().QuietUntil()
@@ -37,8 +38,8 @@ func (w *world) checkSupport(giver *node) {
 }
 
 // checkLapse checks that support which a node has seen to end resumes only as a new generation (F5).
-func (w *world) checkLapse(giver, taker *node) {
-	given, lapsed := giver.core.Heart().Beliefs().Neighbour(taker.id), &giver.lapsed[taker.id-1]
+func (w *world) checkLapse(giver, taker *node, given *lease.Neighbour) {
+	lapsed := &giver.lapsed[taker.id-1]
 	if count := given.Count; !given.Supported {
 		*lapsed = count
 	} else if count == *lapsed {

@@ -88,6 +88,7 @@ func TestAPlainWriteGetsInBetweenTwoTurns(t *testing.T) {
 
 func TestAReadOfManyBusySlotsDoesNotWaitForThemOneByOne(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	lines := []string{"MGET"}
 	for i := range 30 {
 		lines[0] += fmt.Sprint(" a", i)
@@ -101,18 +102,21 @@ var takers = slices.Repeat([]string{"CAS.DO r# TAKE {p} {p}# 1"}, 24)
 
 func TestABasketThatChecksABusyPoolDoesNotStarve(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	checks := slices.Repeat([]string{"CAS.DO r# IFEQ {p} 1000000 TAKE {p} {p}# 1"}, 2)
 	repeatOften(t, 15*ms, slices.Concat(takers, checks, []string{"POOL.GET {p}", "POOL.SET {p} 1000000"}))
 }
 
 func TestNoReadOfABusyPoolStarvesAmongOthers(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	repeatOften(t, 15*ms, slices.Concat(takers, slices.Repeat([]string{"POOL.GET {p}", "?POOL.GET {p}"}, 8)))
 }
 
 // Half of its keys are absent, while others are deleted all the time.
 func TestAReadOfManyBusySlotsGetsThroughOnSlowDisks(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	for _, read := range []string{"MGET", "?MGET"} {
 		var writes []string
 		for i := range 30 {
@@ -135,6 +139,7 @@ func TestAPlainReadOfKeysThatAreNeverFreeTogetherDoesNotStarve(t *testing.T) {
 
 func TestOverlappingBasketsDoNotLivelockOnSlowDisksAndLinks(t *testing.T) {
 	t.Parallel()
+	skipInSample(t)
 	p := calm(3, 3)
 	p.lease, p.latency, p.syncTime, p.ensembles = time.Second, 83*ms, 125*ms, 3
 	tell(t, p, func(s *story) {

@@ -110,7 +110,7 @@ func TestAProvenPeerThatIsBehindProvesNobody(t *testing.T) {
 // Disks fill and empty while machines reboot, die and get old disks, so that peers are proven in every way.
 func TestPeersWithoutRoomAreProvenSoundlyInAnyOrder(t *testing.T) {
 	t.Parallel()
-	for seed := range cmp.Or(*seedCount, 40) {
+	for seed := range cmp.Or(*seedCount, sample[uint64](40)) {
 		w := newWorld(*firstSeed+seed, nil)
 		w.params = calm(5, 5)
 		w.repairLimits = repairLimitsOf(seed)

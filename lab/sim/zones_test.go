@@ -93,7 +93,7 @@ func TestAZoneThatReturnsGetsItsPeersBack(t *testing.T) {
 // All that a seed does to a cluster, with old disks among it, happens while a zone is being made good, and again while it returns.
 func TestSeedsWithALostZone(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(60) {
+	for seed := range sample[uint64](60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newSeededWorld(seed, nil)

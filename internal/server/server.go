@@ -18,6 +18,7 @@ import (
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/network/beacon"
 	"github.com/brightgate/tutti/internal/network/hosts"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/node"
@@ -148,6 +149,9 @@ type member struct {
 func Run(ctx context.Context, cfg Config) (err error) {
 	if err := cfg.check(); err != nil {
 		return err
+	}
+	if beacon.UntestedGo {
+		cfg.Log.Warn("this release of Go is untested, so an overloaded node is likelier to lose its leaderships; build with Go 1.26")
 	}
 	mostProcessors := processorsToBorrow()
 	SizeHeap()

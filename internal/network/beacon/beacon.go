@@ -6,4 +6,6 @@
 // if it has not been told to rest meanwhile, it *flashes*: it writes one byte to each of its sockets, or the next record of its Stock.
 //
 // The thread stops with the process, so a node that is frozen or killed is as silent as ever.
+//
+// That takes two private functions of the runtime. So a release of Go with which they have not been tested gets an ordinary goroutine.
 package beacon

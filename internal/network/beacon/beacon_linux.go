@@ -2,7 +2,6 @@ package beacon
 
 import (
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -90,23 +89,6 @@ func (b *Beacon) Close() {
 	atomic.StoreUint32(&b.thread.closed, 1)
 }
 
-// The runtime has promised to keep these two (go.dev/issue/67401).
-
-//go:linkname entersyscallblock runtime.entersyscallblock
-func entersyscallblock()
-
-//go:linkname exitsyscall runtime.exitsyscall
-func exitsyscall()
-
-//go:nosplit
-//go:norace
-func (t *thread) run() {
-	entersyscallblock()
-	t.loop()
-	exitsyscall()
-	runtime.KeepAlive(t) // The collector does not look into loop's frame.
-}
-
 const sendFlags = syscall.MSG_NOSIGNAL | syscall.MSG_DONTWAIT
 
 // loop must not allocate, grow its stack, store a pointer or panic.
@@ -117,8 +99,7 @@ const sendFlags = syscall.MSG_NOSIGNAL | syscall.MSG_DONTWAIT
 func (t *thread) loop() {
 	for closed := false; !closed; {
 		rests := load(&t.rests)
-		_, _, interrupted := syscall.RawSyscall6(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&t.nap)), 0, 0, 0, 0, 0)
-		due := load(&t.rests) == rests && interrupted == 0
+		due := t.sleep() && load(&t.rests) == rests
 		if due {
 			store(&t.flashes, t.flashes+1)
 		}

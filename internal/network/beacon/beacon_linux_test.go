@@ -37,6 +37,9 @@ func hogUntilReadable(fd uintptr) bool {
 }
 
 func TestItFlashesWhileNoGoroutineCanRun(t *testing.T) {
+	if UntestedGo {
+		t.Skip("the beacon is an ordinary goroutine in this build")
+	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	b := Start(20 * time.Millisecond)
 	defer b.Close()

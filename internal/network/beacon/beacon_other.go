@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// UntestedGo matters only on Linux.
+const UntestedGo = false
+
 // Beacon stays dark on this system, where only heartbeats show that a node runs.
 type Beacon struct{}
 

@@ -1,4 +1,4 @@
-# UNTESTED: this image has never been built or run.
+# lab/deploy/image builds and runs this with Buildah and Podman. It has not run under Docker itself.
 #
 #   docker build -f deploy/Dockerfile -t tutti .
 #   docker run --network host -v tutti:/var/lib/tutti -v tutti-state:/var/lib/tutti-state -v /etc/tutti/credentials:/credentials:ro \

@@ -336,7 +336,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L34](l34-idle-leaders-among-strained-nodes.md) | an idle leader stays among overloaded nodes (open) |
 | [L37](l37-memory-beyond-the-limit.md) | a node could outgrow its memory limit (partly open) |
 | [L42](l42-passwords-beside-an-own-authority.md) | `tutti certs` made no passwords beside an authority of your own |
-| [L43](l43-untested-releases-of-go.md) | another release of Go could make a node crash (open) |
+| [L43](l43-untested-releases-of-go.md) | another release of Go could make a node crash |
 | [L50 to L69](l50-narrowed-promises.md) | promises that had got narrower |
 | [L55](l55-stalled-disk-and-restart.md) | holds ended late after an outage (open after a reboot, with a proof) |
 | [L70](l70-tests-that-could-not-fail.md) | eight tests passed whether or not their bugs showed |
@@ -346,6 +346,7 @@ L is for faults that this journal or the history had admitted, and X for wrong a
 | [L77 to L86](l77-loosened-tests.md) | a second look at tests that were changed |
 | [L83](l83-no-ballast-at-all.md) | with no ballast at all, overwrites took the room for elections |
 | [L87](l87-a-power-cut-to-the-identity.md) | a power cut could take back a node's identity |
+| [L87](l87-running-what-we-ship.md) | the unit, the image and the manifests had never run |
 | [L87](l87-formats-without-a-version.md) | a format could change without its version |
 | [X7](x07-smart-by-one-command.md) | one TUTTI command made a stock client's connection smart |
 | [X8, X9 and X15](x08-rollouts-beside-dead-pods.md) | a rollout on Kubernetes did not wait for dead pods, nor an application for its sidecar |

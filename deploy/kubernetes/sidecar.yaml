@@ -13,6 +13,7 @@ spec:
         runAsNonRoot: true
         runAsUser: 65532
         runAsGroup: 65532
+        seccompProfile: {type: RuntimeDefault}
       initContainers:
         - name: gateway
           image: tutti
@@ -48,6 +49,9 @@ spec:
             - name: REDIS_PASSWORD
               valueFrom:
                 secretKeyRef: {name: tutti-passwords, key: write.password}
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
       volumes:
         - name: tutti-authority
           projected:

@@ -82,6 +82,7 @@ func sharedMorning(ctx context.Context, t *trial) error {
 	var pool *onsale.Report
 	var poolErr, probeErr error
 	var bare map[int64]time.Duration
+	var strains map[int64]strain
 	var running sync.WaitGroup
 	for i, o := range plan {
 		running.Go(func() {
@@ -102,6 +103,7 @@ func sharedMorning(ctx context.Context, t *trial) error {
 		n.Thaw()
 	})
 	running.Go(func() { bare, probeErr = disk.slowestEachSecond(ctx, time.Until(began)+length) })
+	running.Go(func() { strains = t.watchStrain(ctx, began, length) })
 	err = t.measure(ctx, "bots", bots)
 	running.Wait()
 	if err = errors.Join(append(errs, err, poolErr, probeErr)...); err != nil {
@@ -109,7 +111,7 @@ func sharedMorning(ctx context.Context, t *trial) error {
 	}
 	m := judgeMorning(append(sales, pool), t.last().Report, frozenAt)
 	t.add(&result{Step: "fans", Report: m.all, PerSecond: float64(m.all.Summary.Answered()) / m.all.Summary.Seconds})
-	m.printSeconds(os.Stdout, bare, t.verbose)
+	m.printSeconds(os.Stdout, bare, strains, t.verbose)
 	fmt.Printf("morning, %s, run %d: %v\n", t.system, t.run, m)
 	return nil
 }

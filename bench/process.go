@@ -48,9 +48,11 @@ func (t *trial) spawnOn(cpus cores.Set, name, program string, args ...string) (e
 	return nil
 }
 
+// clockTick is the unit of the times in /proc.
+const clockTick = 10 * time.Millisecond
+
 // usage returns the CPU time of some processes and their finished children, and their resident bytes.
 func usage(pids ...int) (cpu time.Duration, resident int64) {
-	const clockTick = 10 * time.Millisecond
 	for _, pid := range pids {
 		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 		fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))

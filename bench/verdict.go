@@ -66,15 +66,23 @@ func (m morning) String() string {
 		100*m.answered(), fans.OutageMs, 100*float64(fans.Holds.Count)/float64(fans.Holds.Count+bots.Holds.Count))
 }
 
-// printSeconds lists the slow ones, or all, each with the slowest bare sync that began in it. That is no part of the verdict.
-func (m morning) printSeconds(w io.Writer, bare map[int64]time.Duration, all bool) {
-	fmt.Fprintln(w, "second, hold p50 and p99, read p99, lag p99, outage, bots' writes, slowest bare sync")
+// printSeconds lists the slow ones, or all, each with the conditions in it. Those are no part of the verdict.
+func (m morning) printSeconds(w io.Writer, bare map[int64]time.Duration, strains map[int64]strain, all bool) {
+	var slow, slowDisk int
+	fmt.Fprintln(w, "second, hold p50 and p99, read p99, lag p99, outage, bots' writes, slowest bare sync, "+strainColumns)
 	for i, second := range m.all.Timeline {
 		from, to := time.Unix(second.Unix, 0), time.Unix(second.Unix+1, 0)
-		s := m.all.Between(from, to)
-		if all || max(s.Holds.P99, s.Reads.P99) > mostP99 {
-			fmt.Fprintf(w, "%3d %6.1f %6.1f %6.1f %6.1f %5.0f %7d %6.1f\n", i, s.Holds.P50, s.Holds.P99, s.Reads.P99, s.Lag.P99, s.OutageMs,
-				m.bots.Between(from, to).Answered(), bare[second.Unix].Seconds()*1000)
+		s, sync := m.all.Between(from, to), bare[second.Unix].Seconds()*1000
+		isSlow := max(s.Holds.P99, s.Reads.P99) > mostP99
+		if all || isSlow {
+			fmt.Fprintf(w, "%3d %6.1f %6.1f %6.1f %6.1f %5.0f %7d %6.1f %v\n", i, s.Holds.P50, s.Holds.P99, s.Reads.P99, s.Lag.P99, s.OutageMs,
+				m.bots.Between(from, to).Answered(), sync, strains[second.Unix])
+		}
+		if isSlow {
+			if slow++; sync > mostP99 {
+				slowDisk++
+			}
 		}
 	}
+	fmt.Fprintf(w, "In %d of the %d slow seconds, a bare sync also took over %d ms.\n", slowDisk, slow, mostP99)
 }

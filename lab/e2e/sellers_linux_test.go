@@ -25,7 +25,7 @@ import (
 type rival struct {
 	name, limits       string
 	connections, depth int
-	// line is a command whose reply has one line. Each ? becomes a random number.
+	// line is a command whose reply has one line, or is a list of such. Each ? becomes a random number.
 	line string
 }
 
@@ -35,6 +35,7 @@ var rivals = []rival{
 	{"writes", "", 50, 200, "SET rival:? x"},
 	{"kilobytes", "", 8, 200, "SET rival:? " + kilobyte},
 	{"baskets", "", 50, 20, "MSET rival:? x rival:? x rival:? x"},
+	{"orders", "", 512, 1, "CAS.DO rival:? IFVER rival:? 0 SET rival:? held PX 60000 SET rival:? held PX 60000"},
 	{"reads", "", 50, 200, "STRLEN rival:?"},
 	{"max-writes", "--max-writes 2000", 50, 200, "SET rival:? x"},
 	{"max-writes-baskets", "--max-writes 200", 50, 20, "MSET rival:? x rival:? x rival:? x"},
@@ -95,9 +96,19 @@ func (r rival) send(addr, password string, taken, refused *atomic.Int64) {
 			if line[0] == '-' {
 				errors++
 			}
+			skipList(line, replies)
 		}
 		taken.Add(int64(r.depth - errors))
 		refused.Add(int64(errors))
+	}
+}
+
+// skipList reads the rest of a reply, if its first line begins a list.
+func skipList(first []byte, replies *bufio.Reader) {
+	if first, isList := bytes.CutPrefix(first, []byte("*")); isList {
+		for n, _ := strconv.Atoi(string(bytes.TrimSpace(first))); n > 0; n-- {
+			replies.ReadSlice('\n')
+		}
 	}
 }
 
@@ -118,9 +129,7 @@ func sellOrders(addr, password string, connections int, lasting time.Duration) (
 				socket.Write(request(strings.Fields(line)...))
 				reply, _ := replies.ReadSlice('\n')
 				won := bytes.HasPrefix(reply, []byte("*4"))
-				for i := 0; i < 4 && won; i++ {
-					replies.ReadSlice('\n')
-				}
+				skipList(reply, replies)
 				taken := time.Since(sent)
 				mu.Lock()
 				for late := taken; late > 0; late -= every {
@@ -138,10 +147,17 @@ func sellOrders(addr, password string, connections int, lasting time.Duration) (
 	return holds, failed
 }
 
-// BenchmarkRivalSeller times one user's whole orders through a gateway, in calm and then beside another user's flood
-// through the same one. Run it with -benchtime 1x.
-func BenchmarkRivalSeller(b *testing.B) {
-	const lasting = 2 * time.Second
+// market is a cluster with a gateway, which the users shop and rival share.
+type market struct {
+	addr, shopPassword string
+	// startRival returns a function that gives the rival's writes a second since its last call.
+	startRival func() func() (taken, refused float64)
+	// connections is how many make a busy sale.
+	connections int
+}
+
+// inEachMarket runs a benchmark for each rival.
+func inEachMarket(b *testing.B, run func(*testing.B, market)) {
 	cores := allowedCores(b)
 	if len(cores) < 4 {
 		b.Skip("this needs 4 cores")
@@ -168,33 +184,67 @@ func BenchmarkRivalSeller(b *testing.B) {
 				devtest.Must(b, err)
 				return password
 			}
-			shop, rival, connections := add("shop", ""), add("rival", r.limits), 2*len(cores)
-			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-			sell := func(name string) {
-				sellOrders(addr, shop, connections, lasting/3)
-				holds, failed := sellOrders(addr, shop, connections, lasting)
-				b.ReportMetric(quantile(holds, 0.5), name+"-p50-ms")
-				b.ReportMetric(quantile(holds, 0.99), name+"-p99-ms")
-				b.ReportMetric(float64(failed), name+"-failed")
-			}
-			sell("calm")
-
 			flooder := onCores(ofRival, "nice", os.Args[0])
-			flooder.Env = append(os.Environ(), fmt.Sprintf("%s=%d %s %s", rivalVariable, number, addr, rival))
-			ask, _ := flooder.StdinPipe()
-			counts, _ := flooder.StdoutPipe()
-			devtest.Must(b, flooder.Start())
-			defer flooder.Wait()
-			defer ask.Close()
-			began := time.Now()
-			sell("flood")
-			var taken, refused float64
-			fmt.Fprintln(ask)
-			_, err := fmt.Fscanln(counts, &taken, &refused)
-			devtest.Must(b, err)
-			b.ReportMetric(taken/time.Since(began).Seconds(), "rival-taken/s")
-			b.ReportMetric(refused/time.Since(began).Seconds(), "rival-refused/s")
+			flooder.Env = append(os.Environ(), fmt.Sprintf("%s=%d %s %s", rivalVariable, number, addr, add("rival", r.limits)))
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+			run(b, market{addr, add("shop", ""), func() func() (float64, float64) { return startRival(b, flooder) }, 2 * len(cores)})
 			b.ReportMetric(0, "ns/op")
 		})
 	}
+}
+
+func startRival(b *testing.B, flooder *exec.Cmd) func() (taken, refused float64) {
+	ask, _ := flooder.StdinPipe()
+	counts, _ := flooder.StdoutPipe()
+	devtest.Must(b, flooder.Start())
+	b.Cleanup(func() {
+		ask.Close()
+		flooder.Wait()
+	})
+	since := time.Now()
+	return func() (taken, refused float64) {
+		fmt.Fprintln(ask)
+		_, err := fmt.Fscanln(counts, &taken, &refused)
+		devtest.Must(b, err)
+		seconds := time.Since(since).Seconds()
+		since = time.Now()
+		return taken / seconds, refused / seconds
+	}
+}
+
+// sell reports the waits of the shop's orders.
+func (m market) sell(b *testing.B, name string, connections int) {
+	const lasting = 2 * time.Second
+	sellOrders(m.addr, m.shopPassword, connections, lasting/3)
+	holds, failed := sellOrders(m.addr, m.shopPassword, connections, lasting)
+	b.ReportMetric(quantile(holds, 0.5), name+"-p50-ms")
+	b.ReportMetric(quantile(holds, 0.99), name+"-p99-ms")
+	b.ReportMetric(float64(failed), name+"-failed")
+}
+
+// BenchmarkRivalSeller times one user's whole orders through a gateway, in calm and then beside another user's flood
+// through the same one. Run it with -benchtime 1x.
+func BenchmarkRivalSeller(b *testing.B) {
+	inEachMarket(b, func(b *testing.B, m market) {
+		m.sell(b, "calm", m.connections)
+		rates := m.startRival()
+		m.sell(b, "flood", m.connections)
+		taken, refused := rates()
+		b.ReportMetric(taken, "rival-taken/s")
+		b.ReportMetric(refused, "rival-refused/s")
+	})
+}
+
+// BenchmarkHardOpening takes the rival for an honest sale that wants more than the cluster can do. It opens beside
+// a small one, and then goes on alone.
+func BenchmarkHardOpening(b *testing.B) {
+	inEachMarket(b, func(b *testing.B, m market) {
+		rates := m.startRival()
+		m.sell(b, "small", m.connections/8)
+		beside, _ := rates()
+		time.Sleep(2 * time.Second)
+		alone, _ := rates()
+		b.ReportMetric(beside, "beside/s")
+		b.ReportMetric(alone, "alone/s")
+	})
 }

@@ -13,7 +13,7 @@ var sharingBugs = []mutant{
 	{"pipelines-pile-up", "a crowd of pipelines starts more writes than can commit in time",
 		[]edit{{"redis/resp", "c.started >= shortPipeline", "false"}}},
 	{"sale-taken-for-a-flood", "a client that mostly reads is slowed for its backlog of writes",
-		[]edit{{"base/fair", "w.reads.Swap(0) > int64(readsForEachWrite*w.writes)", "false"}}},
+		[]edit{{"base/fair", "reads > readsForEachWrite*w.writes", "false"}}},
 	{"tunnels-take-no-turns", "a tunnel's bytes are charged to nobody",
 		[]edit{{"redis/tunnel", "if member.Due() && member.Ask() > 0 {", "if false {"}}},
 	{"turn-kept-while-waiting", "a connection keeps an ensemble's turn while it waits for its client",

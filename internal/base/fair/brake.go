@@ -16,7 +16,9 @@ import (
 // Brake slows floods of writes while anybody else is writing. Turns are not enough, since a write that has started cannot be
 // overtaken: on the links, in the followers, in the kernel or on the disks. It is for the members of one Rota.
 //
-// A slowed flood gets the more of two rates: its client's own usual one, and the processors' headroom.
+// A sale that wants more than the process can do looks just like a flood, so what a flood loses depends on its size. Beside
+// smaller writers it only keeps to a window, which leaves the queues short and the processors busy. Beside larger ones it
+// yields, and gets the processors' headroom. Either way it may keep its own usual rate.
 type Brake struct {
 	now      func() time.Duration
 	headroom *headroom
@@ -26,25 +28,22 @@ type Brake struct {
 	quickestNow atomic.Int64
 
 	mu sync.Mutex
-	// writers has the floods, and the clients that have lately written.
+	// writers has the floods, and the clients that have lately written. floods counts those that yield.
 	writers    []*writer
 	floods     int
 	reviewedAt time.Duration
-	// flooding is the floods' writes a second, in all.
+	// flooding is their writes a second, in all.
 	flooding float64
 	// quickest is about the least that a commit has lately taken, and at least quickCommit.
 	quickest time.Duration
-	// onUntil follows each write of a client that is no flood.
-	onUntil time.Duration
 }
 
 const (
-	reviewEvery, onFor = 20 * time.Millisecond, 100 * time.Millisecond
+	reviewEvery, windowPoll = 20 * time.Millisecond, 500 * time.Microsecond
 	// A client may keep usualWrites under way for each processor. Where no commit is as quick as quickCommit, that grows in proportion.
 	usualWrites, quickCommit = 32, time.Millisecond
-	// A client may always have overPace times its own pace, or overSibling times the rate of any other address of its user. Those
-	// are likely to be servers of one sale.
-	overPace, overSibling = 2, 1.25
+	// longestGap is about the most between the writes of a flood that another node is slowing.
+	longestGap = 100 * time.Millisecond
 	// excusedFor is how long a backlog may be due to an outage. By then the Go client has given up on all of it.
 	excusedFor = 5 * time.Second
 )
@@ -71,11 +70,7 @@ func (b *Brake) Begin(m *Member, writes int) Writes {
 	if b.review(now); !w.listed {
 		w.listed, b.writers = true, append(b.writers, w)
 	}
-	w.begin(writes)
-	if !w.flood {
-		b.onUntil = now + onFor
-	}
-	if b.slows(w, now) {
+	if w.begin(writes, m.Backlog, now); w.braked {
 		m.owed, w.slowed = m.owed+writes, true
 	} else {
 		w.earn(w.income, now)
@@ -125,17 +120,13 @@ func (b *Brake) Committed(took time.Duration) {
 	}
 }
 
-// Slowed returns how many clients are being slowed.
+// Slowed returns how many floods are yielding to larger writers.
 func (b *Brake) Slowed() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.now() >= b.onUntil {
-		return 0
-	}
+	b.review(b.now())
 	return b.floods
 }
-
-func (b *Brake) slows(w *writer, now time.Duration) bool { return w.flood && now < b.onUntil }
 
 // review decides, if it is time to, who is a flood and what each client earns.
 func (b *Brake) review(now time.Duration) {
@@ -156,23 +147,25 @@ func (b *Brake) review(now time.Duration) {
 			largest = max(largest, w.backlog)
 		}
 	}
-	b.floods, b.flooding = 0, 0
+	var others float64
 	for _, w := range b.writers {
 		excess := float64(w.backlog)/usual - 1
 		if w.backlog < largest*3/4 || excused && !w.flood {
 			// A flood makes everybody's writes pile up, so this counts only once that has been slowed. So does an outage.
 			excess = min(excess, 0)
 		}
-		if w.judge(passed, excess); w.flood {
-			b.floods, b.flooding = b.floods+1, b.flooding+w.finishing
-		} else {
-			w.user.fastest = max(w.user.fastest, w.recent)
+		if w.writes == 0 && w.strikes > 0 && now-w.wroteAt < longestGap {
+			excess = 0 // A backlog shows only in writes.
+		}
+		if w.judge(passed, excess); !w.flood {
+			w.user.fastest, others = max(w.user.fastest, w.recent), others+w.load
 		}
 		w.user.fastest = max(w.user.fastest, w.pace)
 	}
+	b.floods, b.flooding = 0, 0
 	b.writers = slices.DeleteFunc(b.writers, func(w *writer) bool {
-		if w.income = max(overPace*w.pace, overSibling*w.user.fastest); w.isOverLimit() {
-			w.income = overPace * w.taken
+		if w.restrain(usual, others); w.yields() {
+			b.floods, b.flooding = b.floods+1, b.flooding+w.finishing
 		}
 		w.listed = w.strikes > 0 || w.recent >= 1
 		return !w.listed
@@ -194,24 +187,27 @@ func (b *Brake) Hold(ctx context.Context, m *Member) {
 			m.owed = 0
 			return
 		}
-		if !wait.For(ctx, min(short, reviewEvery)) {
+		if !wait.For(ctx, short) {
 			return
 		}
 	}
 }
 
-// settle takes a debt from a client's credit, or returns how long that will stay overdrawn.
+// settle takes a debt from a client's credit, unless its window has room. Or else it returns how long to wait before asking again.
 func (b *Brake) settle(w *writer, owed int) (short time.Duration, flooding float64) {
 	now := b.now()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.review(now); !b.slows(w, now) {
+	if b.review(now); !w.braked || w.underWay.Load() < w.window {
 		return 0, b.flooding
 	}
-	rate := max(w.income, b.headroom.rate()/float64(b.floods))
+	rate, longest := w.income, windowPoll
+	if w.yields() {
+		rate, longest = max(rate, b.headroom.rate()/float64(b.floods)), reviewEvery
+	}
 	if w.earn(rate, now); w.credit < 0 {
 		w.held, w.slowed = true, true
-		return times(-w.credit/rate, time.Second) + 1, b.flooding
+		return min(times(-w.credit/rate, time.Second)+1, longest), b.flooding
 	}
 	w.credit -= float64(int64(owed) - w.lapsed.Swap(0))
 	return 0, b.flooding

@@ -50,6 +50,8 @@ type caller struct {
 	// each is how many more are wanted every millisecond. A closed loop also wants one for each that commits.
 	each   atomic.Int64
 	closed atomic.Bool
+	// window, unless zero, is the most that it has under way. It tells of the rest.
+	window, underWay atomic.Int64
 	// limit, unless zero, is its user's writes a second. Those that it has made are paid for at paidAt.
 	limit  atomic.Int64
 	paidAt time.Time
@@ -64,7 +66,11 @@ func (n *model) connect(id ClientID, reads int64) *caller {
 			for ; time.Since(last) >= time.Millisecond; last = last.Add(time.Millisecond) {
 				w.wanted.Add(w.each.Load())
 			}
-			for left := w.wanted.Load(); left > 0 && n.ctx.Err() == nil; left -= 64 {
+			left := w.wanted.Load()
+			if window := w.window.Load(); window > 0 {
+				m.Backlog, left = int(left+w.underWay.Load()), min(left, window-w.underWay.Load())
+			}
+			for ; left > 0 && n.ctx.Err() == nil; left -= 64 {
 				n.send(w, m, min(left, 64), reads)
 			}
 		}
@@ -85,6 +91,7 @@ func (w *caller) allow(writes int64) int64 {
 
 func (n *model) send(w *caller, m *Member, writes int64, reads int64) {
 	w.wanted.Add(-writes)
+	w.underWay.Add(writes)
 	allowed := w.allow(writes)
 	n.demanded.Add(writes * (n.trueCost.Load() + reads*int64(time.Microsecond)))
 	underWay, latency := n.Begin(m, int(writes)), max(time.Duration(n.underWay.Add(writes))*writeCost, time.Duration(n.sync.Load()))
@@ -98,6 +105,7 @@ func (n *model) send(w *caller, m *Member, writes int64, reads int64) {
 			underWay.End()
 		}
 		n.underWay.Add(-writes)
+		w.underWay.Add(-writes)
 		if w.committed.Add(writes); w.closed.Load() {
 			w.wanted.Add(writes)
 		}
@@ -153,13 +161,68 @@ func TestAFloodGetsLittleBesideABusySaleWhicheverBeginsFirst(t *testing.T) {
 	}
 }
 
+func TestAFloodIsFoundAtOnceThoughItsSendersWindowHidesItsBacklog(t *testing.T) {
+	inModel(t, func(t *testing.T, n *model) {
+		n.busySale()
+		bots := n.flood(annsNeighbour)
+		bots.window.Store(100)
+		time.Sleep(150 * time.Millisecond)
+		if n.Slowed() != 1 {
+			t.Error("it has not been found after 150 ms")
+		}
+		expectRate(t, "it", bots, modelPeak/100, modelPeak/20)
+	})
+}
+
+// Its writes are few, and come in bursts, while another node holds it back. That node may fail.
+func TestAFloodThatAnotherNodeHoldsBackIsFoundHereToo(t *testing.T) {
+	for _, calm := range []time.Duration{0, time.Second} {
+		inModel(t, func(t *testing.T, n *model) {
+			n.busySale()
+			bots, began := n.rota.Join(annsNeighbour), time.Now()
+			for ; time.Since(began) < calm+3*time.Second; time.Sleep(70 * time.Millisecond) {
+				if time.Since(began) >= calm {
+					bots.Backlog = 800
+				}
+				n.Begin(bots, 1).End()
+			}
+			if n.Slowed() != 1 {
+				t.Errorf("after a calm of %v, it has not been found", calm)
+			}
+		})
+	}
+}
+
+func TestASaleThatWantsMoreThanTheNodeCanDoYieldsToNoSmallerWriter(t *testing.T) {
+	for _, others := range []int64{1000, 10_000, 30_000} {
+		inModel(t, func(t *testing.T, n *model) {
+			n.sell(ann, others, 0)
+			time.Sleep(time.Second)
+			expectRate(t, "the sale", n.flood(annsNeighbour), (modelPeak-others)*3/4, 2*modelPeak)
+			if underWay := n.underWay.Load(); underWay > 1000 {
+				t.Errorf("beside %d writes a second, %d are under way", others, underWay)
+			}
+		})
+	}
+}
+
+func TestWritesThatAreStuckInAWindowDoNotStopTheirClient(t *testing.T) {
+	inModel(t, func(t *testing.T, n *model) {
+		n.sell(ann, 10_000, 0)
+		sale := n.flood(annsNeighbour)
+		time.Sleep(time.Second)
+		n.Begin(n.rota.Join(annsNeighbour), 1000)
+		expectRate(t, "the sale", sale, modelPeak/5, modelPeak/2)
+	})
+}
+
 func TestFloodsAreSlowedOnlyWhileSomebodyElseIsAtWork(t *testing.T) {
 	inModel(t, func(t *testing.T, n *model) {
 		n.flood(bob)
 		bots := n.flood(annsNeighbour)
 		expectRate(t, "one of two floods", bots, modelPeak*45/100, modelPeak)
-		fans := n.sell(ClientID{User: "fans"}, 2000, 0)
-		expectRate(t, "beside a sale, it", bots, modelPeak*20/100, modelPeak*35/100)
+		fans := n.sell(ClientID{User: "fans"}, 2000, 200)
+		expectRate(t, "beside a sale, it", bots, modelPeak*15/100, modelPeak*25/100)
 		fans.each.Store(0)
 		expectRate(t, "after the sale, it", bots, modelPeak*45/100, modelPeak)
 	})
@@ -167,7 +230,7 @@ func TestFloodsAreSlowedOnlyWhileSomebodyElseIsAtWork(t *testing.T) {
 
 func TestAFloodKeepsWhatLeavesHeadroomAndIsNeverStopped(t *testing.T) {
 	inModel(t, func(t *testing.T, n *model) {
-		n.sell(ann, 1000, 0)
+		n.sell(ann, 1000, 500)
 		bots := n.flood(annsNeighbour)
 		n.trueCost.Store(int64(writeCost))
 		expectRate(t, "with processors to spare, a flood", bots, modelPeak*90/100, 2*modelPeak)
@@ -289,7 +352,7 @@ func TestASaleThatIsUpToTwiceOverItsLimitGetsItsRefusalsAtOnce(t *testing.T) {
 
 func TestRequestsAcrossSlotsMakeAFloodButHoldNoPipelineBack(t *testing.T) {
 	inModel(t, func(t *testing.T, n *model) {
-		n.sell(ann, 1000, 0)
+		n.busySale()
 		m := n.rota.Join(annsNeighbour)
 		var spans []Writes
 		for range 400 {
@@ -333,7 +396,7 @@ func TestAFloodPaysNothingForWritesThatWereTooLateToStart(t *testing.T) {
 func TestASaleThatIsTakenForAFloodLosesNothingWhileThereIsHeadroom(t *testing.T) {
 	inModel(t, func(t *testing.T, n *model) {
 		n.trueCost.Store(int64(writeCost))
-		n.sell(ann, 1000, 0)
+		n.sell(ann, 1000, 500)
 		time.Sleep(time.Second)
 		sale := n.sell(annsNeighbour, 60_000, 0)
 		sale.wanted.Add(15_000)

@@ -45,7 +45,7 @@ func (h *headroom) adjust(now time.Duration, flooding float64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	passed := now - h.readAt
-	if passed < reviewEvery {
+	if passed < reviewEvery || flooding == 0 {
 		return
 	}
 	// A rate that is not being used has not been tried.

@@ -7,7 +7,7 @@ import (
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
-// It opens with a backlog, and then wants no more than the node can take.
+// It opens with a backlog beside a larger sale, and then wants no more than the node can take.
 func TestKnownL24ASaleThatOnlyWritesStaysSlowedAfterItsOpening(t *testing.T) {
 	inModel(t, func(t *testing.T, n *model) {
 		n.busySale()

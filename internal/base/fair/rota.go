@@ -57,6 +57,9 @@ func (l *Ledger) NewRota() *Rota {
 
 // Member is one connection's place in a Rota. Its methods are for one goroutine.
 type Member struct {
+	// Backlog is how many writes its sender says that it has for this process, whether or not they have arrived.
+	Backlog int
+
 	rota  *Rota
 	id    ClientID
 	share *share

@@ -17,6 +17,8 @@ type writer struct {
 	underWay, inSpans, reads, refusals, mostUnderWay atomic.Int64
 	// lapsed counts the writes whose credit has yet to be given back.
 	lapsed atomic.Int64
+	// wroteAt is when a write last began.
+	wroteAt time.Duration
 	// gate is held by the one connection that waits for credit. The others wait for the gate, in order.
 	gate chan struct{}
 
@@ -34,6 +36,13 @@ type writer struct {
 	// It is a flood from when strikes reaches mostStrikes until that is zero again.
 	strikes time.Duration
 	flood   bool
+	// limited is set if it has been over its user's limit since it became one.
+	limited bool
+	// load is the rate at which its writes end, with a part of its reads. freeLoad is about the most that it has reached.
+	load, freeLoad float64
+	// braked is set while it is a flood and others write. It then needs credit, unless it has fewer than window under way.
+	braked bool
+	window int64
 	// Its writes come out of credit. That grows by income at least, and has done so until creditAt.
 	credit, income float64
 	creditAt       time.Duration
@@ -55,19 +64,26 @@ const (
 	// Strikes are time multiplied by the excess of the backlog, up to mostExcess. So twice the usual backlog makes a flood
 	// in 0.4 s, and none does in under 80 ms. A flood that has stopped is forgiven after forgivenAfter.
 	mostStrikes, mostExcess, forgivenAfter = 400 * time.Millisecond, 5, 15 * time.Second
+	coveredExcess                          = 0.5
 	// paceSaved is how much of its pace a client may save up, for the backlog after a failover.
 	paceSaved = time.Second
 	// To hold a write is to hold all behind it. With over readsForEachWrite, a client's cost is that of its reads, and the rota sees it all.
 	readsForEachWrite = 4
+	// A client may always have overPace times its own pace, or overSibling times the rate of any other address of its user. Those
+	// are likely to be servers of one sale.
+	overPace, overSibling = 2, 1.25
+	// A window is the usual backlog. Beside others that have less than a smallShare of the flood's load, it grows in proportion.
+	// Writes that are stuck may fill it, so the flood may keep a keptShare of its rate regardless.
+	smallShare, keptShare = 1.0 / 32, 0.25
 	// A client may have as many writes under way as finish in longestBacklog, or leastBacklog. That is far from a timeout.
 	longestBacklog, leastBacklog = 250 * time.Millisecond, 2048
 )
 
 func newWriter(user *share) *writer { return &writer{user: user, gate: make(chan struct{}, 1)} }
 
-func (w *writer) begin(writes int) {
-	w.writes += writes
-	w.backlog = max(w.backlog, int(w.underWay.Add(int64(writes))))
+func (w *writer) begin(writes, atSender int, now time.Duration) {
+	w.writes, w.wroteAt = w.writes+writes, now
+	w.backlog = max(w.backlog, atSender, int(w.underWay.Add(int64(writes))))
 }
 
 // earn brings the credit up to date.
@@ -80,12 +96,15 @@ func (w *writer) earn(rate float64, now time.Duration) {
 // endPeriod comes before judge.
 func (w *writer) endPeriod(passed time.Duration) {
 	underWay := w.underWay.Load()
-	w.finishing = average(w.finishing, int(w.wasUnderWay-underWay)+w.writes, passed, longestBacklog)
+	finished := int(w.wasUnderWay-underWay) + w.writes
+	w.finishing = average(w.finishing, finished, passed, longestBacklog)
 	w.refused = average(w.refused, int(w.refusals.Swap(0)), passed, longestBacklog)
 	w.taken = max(w.finishing-w.refused, 0)
 	w.wasUnderWay = underWay
 	w.mostUnderWay.Store(int64(w.finishing * longestBacklog.Seconds()))
-	if w.mostlyReads = w.reads.Swap(0) > int64(readsForEachWrite*w.writes); w.mostlyReads {
+	reads := int(w.reads.Swap(0))
+	w.load = average(w.load, finished+reads/readsForEachWrite, passed, recentOver)
+	if w.mostlyReads = reads > readsForEachWrite*w.writes; w.mostlyReads {
 		w.backlog = 0
 	}
 }
@@ -97,7 +116,7 @@ func (w *writer) isOverLimit() bool { return w.refused > max(w.taken/2, leastRat
 func (w *writer) judge(passed time.Duration, excess float64) {
 	switch {
 	case w.isOverLimit():
-		w.strikes = mostStrikes
+		w.strikes, w.limited = mostStrikes, true
 	case w.mostlyReads || !w.flood && excess < 0:
 		w.strikes += times(excess, passed)
 	case w.flood && (w.held || excess > 0):
@@ -108,19 +127,38 @@ func (w *writer) judge(passed time.Duration, excess float64) {
 	case w.credit < float64(w.writes):
 		// A long period is mostly a pause, of the client or of this process.
 		w.strikes += times(min(excess, mostExcess), reviewEvery)
+	default:
+		// Its pace covers its writes, but perhaps only because another node is holding it back.
+		w.strikes += times(min(excess, coveredExcess), reviewEvery)
 	}
 	w.strikes = min(max(w.strikes, 0), mostStrikes)
 	w.flood = w.strikes == mostStrikes || w.flood && w.strikes > 0
+	w.limited = w.limited && w.flood
 
 	if !w.slowed {
 		w.recent = average(w.recent, w.writes, passed, recentOver)
+		w.freeLoad = average(w.freeLoad, 0, passed, paceOver)
 	}
+	w.freeLoad = max(w.freeLoad, w.load)
 	if w.strikes == 0 && excess < 0 {
 		w.pacedFor = min(max(w.pacedFor, recentOver)+passed, paceOver)
 		w.pace = average(w.pace, w.writes, passed, w.pacedFor)
 	}
 	w.period = period{}
 }
+
+// restrain sets what the client may do until the next review, given the usual backlog and the load of all that are no floods.
+func (w *writer) restrain(usual, others float64) {
+	w.braked, w.window, w.income = w.flood && others >= 1, 0, max(overPace*w.pace, overSibling*w.user.fastest)
+	switch {
+	case w.isOverLimit():
+		w.income = overPace * w.taken
+	case w.braked && !w.limited && others < w.freeLoad:
+		w.window, w.income = int64(usual*max(smallShare*w.freeLoad/others, 1)), max(w.income, keptShare*w.freeLoad)
+	}
+}
+
+func (w *writer) yields() bool { return w.braked && w.window == 0 }
 
 // average moves a rate that spans some time towards that of the latest period.
 func average(rate float64, count int, period, span time.Duration) float64 {

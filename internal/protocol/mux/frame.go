@@ -51,6 +51,8 @@ type Terms struct {
 	Payer uint32
 	// Place is the same in each copy of a request that has met a mark, and keeps its turn for those keys.
 	Place uint32
+	// Backlog is how many writes like this one its sender has for the average node, sent or not. A window would otherwise hide it.
+	Backlog uint32
 }
 
 // Status says what became of a request. Only after Answered, Changed and Unknown can any copy of it have had an effect.
@@ -106,7 +108,7 @@ type Reply struct {
 
 // These are the sizes of what comes before a body.
 const (
-	shortHeader, termsSize = 13, 20
+	shortHeader, termsSize = 13, 24
 	LongestHeader          = shortHeader + termsSize
 	ReplyHeader            = 9
 )
@@ -129,7 +131,8 @@ func AppendRequestHeader(b []byte, r *Request, length int) []byte {
 	}
 	b = le.AppendUint32(append(b, byte(r.Flags|hasTerms)), r.ReplyLimit)
 	b = le.AppendUint64(b, uint64(r.StartBy))
-	return le.AppendUint32(le.AppendUint32(le.AppendUint32(b, r.Caller), r.Payer), r.Place)
+	b = le.AppendUint32(le.AppendUint32(b, r.Caller), r.Payer)
+	return le.AppendUint32(le.AppendUint32(b, r.Place), r.Backlog)
 }
 
 // ReadRequest fills r from the first frame in b, and returns the frame's size. That is zero if b does not have all that comes
@@ -147,7 +150,8 @@ func ReadRequest(b []byte, r *Request) (size int, err error) {
 		if header = LongestHeader; len(b) < header {
 			return 0, nil
 		}
-		r.StartBy, r.Caller, r.Payer, r.Place = mono.Time(le.Uint64(b[13:])), le.Uint32(b[21:]), le.Uint32(b[25:]), le.Uint32(b[29:])
+		r.StartBy, r.Caller, r.Payer = mono.Time(le.Uint64(b[13:])), le.Uint32(b[21:]), le.Uint32(b[25:])
+		r.Place, r.Backlog = le.Uint32(b[29:]), le.Uint32(b[33:])
 	}
 	r.ID, r.Flags, r.ReplyLimit = ID(le.Uint32(b[4:])), flags&^hasTerms, le.Uint32(b[9:])
 	if size = header + int(length); size <= len(b) {

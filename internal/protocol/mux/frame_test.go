@@ -7,7 +7,7 @@ import (
 )
 
 func TestARequestHasItsBodyOnlyOnceItIsWhole(t *testing.T) {
-	for _, terms := range []Terms{{}, {StartBy: 1 << 62, Caller: 2, Payer: 3, Place: 4}} {
+	for _, terms := range []Terms{{}, {StartBy: 1 << 62, Caller: 2, Payer: 3, Place: 4, Backlog: 6}} {
 		sent := Request{ID: 1<<32 - 1, Flags: RESP3 | Waits, ReplyLimit: 5, Terms: terms, Body: []byte("body")}
 		stream := AppendRequest(nil, &sent)
 		whole := len(stream)

@@ -170,6 +170,9 @@ func (c *conn) handleFrame(a *lookahead, p *parsed) {
 	c.terms.replyLimit, c.terms.shared = int(min(r.ReplyLimit, maxReply)), r.Flags&mux.Relayed != 0 && !f.isWorker()
 	f.id, f.status, f.chained = r.ID, mux.Answered, r.Flags&mux.More != 0
 	c.startBy, pass.Caller = r.StartBy, r.Caller
+	if r.StartBy != 0 {
+		c.budget.Member.Backlog = int(r.Backlog)
+	}
 	c.resp3 = r.Flags&mux.RESP3 != 0
 	c.out.RESP3, c.queued = c.resp3, false
 	switch {

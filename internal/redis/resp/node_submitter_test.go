@@ -27,9 +27,6 @@ func withSlowCommits(t *testing.T) (*fixture, *slowCommits) {
 	return &fixture{t: t, Server: NewServer(Config{Backend: node})}, node
 }
 
-// Behind keeps the real processors, which are idle, out of a test.
-func (n *slowCommits) Behind() bool { return true }
-
 func (n *slowCommits) Submit(requests []*kv.Request) {
 	for _, req := range requests {
 		n.started.Add(1)
@@ -71,9 +68,9 @@ func TestAFloodsPipelinesAreSlowedBesideASaleAndStayInOrder(t *testing.T) {
 				count(2, fmt.Sprint("bot", i), depth)
 			}
 			alone := started()
-			count(1, "fan", 10)
-			// The sale starts 100 of them. With the disks behind, the flood has only the least rate, which makes 50.
-			if beside := started(); beside > alone/8 || beside < 150 {
+			count(1, "fan", 200)
+			// The sale starts 2,000 of them, and the flood about a window's worth for each commit.
+			if beside := started(); beside > alone*2/3 || beside < alone/3 {
 				t.Errorf("%d writes started beside the sale, and %d before", beside, alone)
 			}
 		})

@@ -8,6 +8,8 @@ import (
 	"iter"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/consumer"
 	"github.com/brightgate/tutti/internal/protocol/feed"
@@ -130,10 +132,20 @@ type feedReader struct {
 
 func (r *feedReader) next(ctx context.Context) (entries []*feed.Entry, err error) {
 	// A loop that cancels its context has still handled its last batch.
-	if _, err := r.group.Acknowledge(ctx, r.handled); err != nil || ctx.Err() != nil {
-		return nil, cmp.Or(err, ctx.Err())
+	var acknowledging errgroup.Group
+	acknowledging.Go(func() error {
+		_, err := r.group.Acknowledge(ctx, r.handled)
+		return err
+	})
+	// While it is behind, the two writes go together. If the first fails, the new entries come again as pending ones.
+	if ctx.Err() == nil && !r.mayHavePending && time.Now().Before(r.claimAt) {
+		entries, err = r.group.ReadAhead(ctx, consumer.Request{Consumer: r.Name, Count: r.Batch})
+	}
+	if err := cmp.Or(acknowledging.Wait(), err, ctx.Err()); err != nil {
+		return nil, err
 	}
 	switch {
+	case len(entries) > 0:
 	case r.mayHavePending:
 		entries, _, err = r.group.Claim(ctx, r.Name, feed.Selection{To: feed.LastID, Count: r.Batch, Holder: r.Name})
 		r.mayHavePending = len(entries) > 0

@@ -42,7 +42,7 @@ func (g *Group) Read(ctx context.Context, r Request) ([]*feed.Entry, error) {
 			v = g.viewOf(life)
 		}
 		// Readers that wait, or have enough to get on with, make do with what the nodes have lately said.
-		since, short := now.Add(-pollEvery), v.backlog() < uint64(r.Count)
+		since, short := now.Add(-pollEvery), v.backlog(nil) < uint64(r.Count)
 		if r.Block == 0 && short && since.Before(began) {
 			since = began
 		}
@@ -87,10 +87,38 @@ func IDs(entries []*feed.Entry) []feed.ID {
 	return ids
 }
 
-// take goes through the ensembles that seem to have news, a few at a time, until some have entries to fetch.
-func (g *Group) take(ctx context.Context, v *view, r Request) ([]*feed.Entry, error) {
-	for candidates, first := v.candidates(r.Count), true; first || len(candidates) > 0; first = false {
-		chosen, firsts := v.choose(candidates, r.Count)
+// ReadAhead is Read for entries that have been fetched already, and returns none if there are none. They are from other ensembles
+// than the last ones, so they need not wait until those are acknowledged.
+func (g *Group) ReadAhead(ctx context.Context, r Request) (entries []*feed.Entry, err error) {
+	if v := g.view.Load(); v != nil {
+		if o := v.ahead.take(r.Count); o != nil {
+			v.refresh(ctx, time.Now().Add(-pollEvery), false)
+			entries, err = g.deliver(ctx, v, r, o)
+		}
+	}
+	if err == errAgain {
+		err = nil
+	}
+	return entries, err
+}
+
+// take makes one offer, if there are entries for one.
+func (g *Group) take(ctx context.Context, v *view, r Request) (_ []*feed.Entry, err error) {
+	o := v.ahead.take(r.Count)
+	if o == nil {
+		o, err = g.prepare(ctx, v, r.Count, nil)
+	}
+	if o == nil {
+		v.ahead.clear() // No entry may follow the error of a gap.
+		return nil, err
+	}
+	return g.deliver(ctx, v, r, o)
+}
+
+// prepare goes through the ensembles that seem to have news, a few at a time, until some have entries to fetch. It leaves out those of some spans.
+func (g *Group) prepare(ctx context.Context, v *view, count int, except []feed.Span) (*offer, error) {
+	for candidates, first := v.candidates(count, except), true; first || len(candidates) > 0; first = false {
+		chosen, firsts := v.choose(candidates, count)
 		result, err := g.order(ctx, feed.Order{Verb: feed.Look, Cursors: chosen, Generation: v.latestGeneration()})
 		if err != nil {
 			return nil, err
@@ -104,34 +132,29 @@ func (g *Group) take(ctx context.Context, v *view, r Request) ([]*feed.Entry, er
 				return nil, feed.Trimmed
 			}
 		}
-		if spans := v.plan(result.Cursors, r.Count); len(spans) > 0 {
-			return g.deliver(ctx, v, r, spans)
+		if spans := v.plan(result.Cursors, count); len(spans) > 0 {
+			if o := newOffer(spans, v.fetch(ctx, spans)); len(o.entries) > 0 {
+				return o, nil
+			}
+			return nil, errAgain // Their ensembles have turned out to be silent, or to have trimmed them.
 		}
 		candidates = candidates[len(chosen):]
 	}
 	return nil, nil
 }
 
-// deliver fetches some entries, and returns those that the home gives to the consumer.
-func (g *Group) deliver(ctx context.Context, v *view, r Request, spans []feed.Span) ([]*feed.Entry, error) {
-	var entries []*feed.Entry
-	bytes := 0
-	for _, news := range v.fetch(ctx, spans) {
-		for i := 0; i < len(news.Entries) && bytes < feed.MaxBytes; i++ {
-			entries, bytes = append(entries, &news.Entries[i]), bytes+news.Entries[i].Size()
-		}
-	}
-	if len(entries) == 0 {
-		return nil, errAgain // Their ensembles have turned out to be silent, or to have trimmed them.
-	}
+// deliver returns those of an offer's entries that the home gives to the consumer. If that is behind, its next are fetched meanwhile.
+func (g *Group) deliver(ctx context.Context, v *view, r Request, o *offer) ([]*feed.Entry, error) {
 	if ctx.Err() != nil || r.Wanted != nil && !r.Wanted() {
 		return nil, context.Canceled
 	}
-	offer := feed.Order{Verb: feed.Deliver, Consumer: r.Consumer, Life: v.life, Generation: v.latestGeneration(), Entries: make([]feed.Pending, len(entries))}
-	for i, e := range entries {
-		offer.Entries[i] = feed.Pending{ID: e.ID, KeyHash: e.KeyHash()}
+	if o.isFull(r.Count) && v.backlog(o.spans) >= uint64(r.Count) {
+		v.ahead.start(r.Count, func() *offer {
+			next, _ := g.prepare(context.WithoutCancel(ctx), v, r.Count, o.spans) // Its reader will meet any error itself.
+			return next
+		})
 	}
-	result, err := g.order(ctx, offer)
+	result, err := g.order(ctx, feed.Order{Verb: feed.Deliver, Consumer: r.Consumer, Life: v.life, Generation: v.latestGeneration(), Entries: o.pending})
 	if err == feed.Outdated {
 		return nil, errAgain
 	} else if err != nil {
@@ -139,17 +162,15 @@ func (g *Group) deliver(ctx context.Context, v *view, r Request, spans []feed.Sp
 	}
 	if len(result.Entries) == 0 {
 		// The group had room, so other consumers have had them, or they wait for entries of their own ensembles.
-		v.noteBlocked(spans, result.Cursors)
+		v.noteBlocked(o.spans, result.Cursors)
 		return nil, errAgain
 	}
-	v.noteDelivered(result.Cursors)
-	if len(result.Entries) < len(entries) {
-		given := make(map[feed.ID]bool, len(result.Entries))
-		for _, p := range result.Entries {
-			given[p.ID] = true
-		}
-		entries = slices.DeleteFunc(entries, func(e *feed.Entry) bool { return !given[e.ID] })
+	if v.noteDelivered(result.Cursors); len(result.Entries) == len(o.entries) {
+		return o.entries, nil
 	}
-	slices.SortFunc(entries, func(a, b *feed.Entry) int { return a.ID.Compare(b.ID) })
-	return entries, nil
+	given := make(map[feed.ID]bool, len(result.Entries))
+	for _, p := range result.Entries {
+		given[p.ID] = true
+	}
+	return slices.DeleteFunc(o.entries, func(e *feed.Entry) bool { return !given[e.ID] }), nil
 }

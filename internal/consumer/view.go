@@ -25,6 +25,7 @@ const (
 type view struct {
 	cluster Cluster
 	life    feed.Life
+	ahead   ahead
 
 	mu      sync.Mutex
 	sources []source
@@ -235,23 +236,32 @@ func (v *view) ends(oldest bool) (cursors []feed.Cursor, generation uint32) {
 	return cursors, v.generation
 }
 
-func (v *view) backlog() (entries uint64) {
+// backlog leaves out the ensembles of some spans.
+func (v *view) backlog(except []feed.Span) (entries uint64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for i := range v.sources {
 		entries += v.sources[i].backlog()
 	}
+	for _, span := range except {
+		entries -= v.sources[span.Ensemble].backlog()
+	}
 	return entries
 }
 
 // candidates returns the ensembles that seem to have entries, and leaves those beyond the count to the next reader.
-// Any that seems to have trimmed some comes first, so that a gap is reported at once.
-func (v *view) candidates(count int) []int {
+// Any that seems to have trimmed some comes first, so that a gap is reported at once. It leaves out those of some spans.
+func (v *view) candidates(count int, except []feed.Span) []int {
+	left := make([]bool, len(v.sources))
+	for _, span := range except {
+		left[span.Ensemble] = true
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	var trimmed, others []int
 	for i, from := 0, v.turn; i < len(v.sources); i++ {
 		switch ensemble := (from + i) % len(v.sources); {
+		case left[ensemble]:
 		case v.sources[ensemble].first > v.sources[ensemble].acknowledged:
 			trimmed = append(trimmed, ensemble)
 		case v.sources[ensemble].backlog() > 0:

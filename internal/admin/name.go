@@ -49,6 +49,9 @@ func misdirected(w http.ResponseWriter, _ *http.Request) { rpc.Fail(w, rpc.ErrMi
 // Given returns the address that the client was made with.
 func (c *Client) Given() address.Cluster { return c.given }
 
+// Rename is for the command that has given data up, and so changed the cluster's name.
+func (c *Client) Rename(present meta.Name) { c.given.Name = present }
+
 // keepTo has every later call refused by any cluster but the one with this id, unless the client has a name already.
 func (c *Client) keepTo(cluster string) {
 	if id, err := strconv.ParseUint(cluster, 16, 64); err == nil && c.caller.Cluster == 0 {

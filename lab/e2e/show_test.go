@@ -41,8 +41,12 @@ var resent = []string{"CAS.DO e1:sale KEEP 900000 IFVER e1:{x}1 0 IFVER e1:{y}1 
 	"CAS.DO e1:{x}sale KEEP 900000 IFVER e1:{x}1 0 IFVER e1:{y}1 0 SET elsewhere3 x", "CAS.DO e1:{x}one KEEP 900000 IFVER e1:{x}1 0 SET elsewhere{x} x"}
 
 func startStaged(t *testing.T) staged {
+	return startStagedOn(t, devcluster.Config{Nodes: 3, Ensembles: 8})
+}
+
+func startStagedOn(t *testing.T, cfg devcluster.Config) staged {
 	t.Parallel()
-	s := staged{fed: fed{Cluster: devtest.Start(t, devcluster.Config{Nodes: 3, Ensembles: 8}), t: t, ctx: devtest.Context(t)}}
+	s := staged{fed: fed{Cluster: devtest.Start(t, cfg), t: t, ctx: devtest.Context(t)}}
 	s.connect()
 	fill := []string{"SET other free", "SET spare x", "SET e1:plain x", "SET e1:date x PXAT 4000000000000", "SET \"e1:\\xff\" \"\\x00\\xfe\"",
 		"CAS.DO req:1 SET e1:{r}reserved x PX 900000 RESERVE 100", "POOL.SET e1:{ga} 400", "POOL.SET e1:{empty} 5",
@@ -259,6 +263,31 @@ func TestAPrefixStaysClosedUntilItsDeleteOrImportHasFinished(t *testing.T) {
 	s.says("delete --prefix e1:{row", fmt.Sprintf("has 2,%d keys", stagedSeats-2000-released))
 	if out := s.tutti("status"); released == 0 || strings.Contains(out, "CLOSED") {
 		t.Errorf("%d seats were released, and the status is:\n%s", released, out)
+	}
+}
+
+func TestAHalfImportedShowStaysClosedThroughALossOfData(t *testing.T) {
+	for _, losesHome := range []bool{true, false} {
+		t.Run(fmt.Sprint("home=", losesHome), func(t *testing.T) {
+			s := startStagedOn(t, devcluster.Config{Nodes: 3, Peers: 1, Ensembles: 8})
+			s.tutti("delete --prefix e1: --yes")
+			s.interrupt(true, bulk.Write)
+			home := dialWith(t, client.Options{Addrs: s.Address()}).Leader("") // The empty key is in slot 0.
+			lost := s.Nodes()[slices.IndexFunc(s.Nodes(), func(n *devcluster.Node) bool { return (n.Addr == home) == losesHome })]
+			lost.Kill()
+			s.tutti("recover --lost " + lost.Name + " --yes")
+			s.says("recover --accept-data-loss --yes", `The prefix "e1:" stays closed`)
+			s.tutti("open")
+			s.connect()
+			for row := range stagedSeats / 50 {
+				s.expect(fmt.Sprintf("GET e1:{row%d}:%d", row, row*50), "PREFIXCLOSED")
+			}
+			if _, err := s.Exec(s.ctx, "export", s.backUp(), "--prefix", "e1:"); err == nil || !strings.Contains(err.Error(), "taken during the import") {
+				t.Errorf("the export of half a show ends with %v", err)
+			}
+			s.says("import "+s.file, "Imported")
+			s.says("delete --prefix e1:{row", "has 3,000 keys")
+		})
 	}
 }
 

@@ -30,6 +30,12 @@ var showBugs = []mutant{
 		[]edit{{"protocol/bulk", "held.Run, held.Stage == kv.ClosingPrefix", "held.Run, true"}}},
 	{"show-home-opens-first", "the first ensemble forgets a job while others are still closed for it",
 		[]edit{{"protocol/bulk", "if ensemble == Home { return nil }", ""}}},
+	{"bulk-believes-a-lost-home", "after a loss of data, an old copy of the first ensemble says whether a show is half done",
+		[]edit{{"protocol/bulk", "case !restarted(Home):", "case true:"}}},
+	{"bulk-closes-a-show-in-use", "an old copy from the midst of a job closes a show that has been selling since",
+		[]edit{{"protocol/bulk", "return closureOf(cs, prefix) == nil }):", "return false }) || len(sound) > 0 && latestOf(sound, prefix) == nil:"}}},
+	{"bulk-believes-an-earlier-end", "the end of an earlier job opens a show that a later one has half done",
+		[]edit{{"protocol/bulk", "case isOver(held) && held.Run == latest.Run:", "case isOver(held):"}}},
 	{"show-opens-unrecorded", "a run opens ensembles before it has recorded that the keys are whole",
 		[]edit{{"protocol/bulk", "Ensemble: Home, Stage: stage})", "Ensemble: Home, Stage: min(stage, kv.ChangingKeys)})"}}},
 }

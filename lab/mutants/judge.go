@@ -37,6 +37,8 @@ func (m mutant) suite() string {
 		return "./internal/protocol/marks"
 	case strings.HasPrefix(m.name, "recorder-"):
 		return "./internal/protocol/recorder"
+	case strings.HasPrefix(m.name, "bulk-"):
+		return "./internal/protocol/bulk"
 	case pkg == "../client":
 		return "./client"
 	case pkg == "redis/lua":

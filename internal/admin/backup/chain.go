@@ -209,7 +209,7 @@ func openCut(ctx context.Context, dir string, files []cutFile) (*Backup, error) 
 			}
 		}
 	}
-	b := &Backup{Manifest: &c.Manifest, Close: c.close, OneOfMany: true, Skipped: skipped}
+	b := &Backup{Manifest: &c.Manifest, Close: c.close, OneOfMany: true, Skipped: skipped, closures: make([]kv.Closures, c.Ensembles)}
 	b.reread = func(ctx context.Context, ensemble int, visit func(table.Entry)) error {
 		keys, err := c.replay(ensemble)
 		visitLive(keys, visit)
@@ -227,5 +227,6 @@ func openCut(ctx context.Context, dir string, files []cutFile) (*Backup, error) 
 		c.close()
 		return nil, err
 	}
+	b.findUnfinished()
 	return b, nil
 }

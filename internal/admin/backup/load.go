@@ -41,9 +41,10 @@ type Backup struct {
 	reread func(ctx context.Context, file int, visit func(table.Entry)) error
 	// committed has the parts of requests across slots that had taken effect, though their keys may still have been marked.
 	committed sync.Map
-	// noting guards feeds while the files are checked.
-	noting sync.Mutex
-	feeds  recorder.Inventory
+	// noting guards feeds, and closures, which has one for each ensemble, while the files are checked.
+	noting   sync.Mutex
+	feeds    recorder.Inventory
+	closures []kv.Closures
 }
 
 // Open checks every byte of a backup, or of the last cut that a follower has saved.
@@ -71,7 +72,7 @@ func openPlain(ctx context.Context, dir string, at time.Time) (*Backup, error) {
 	if !at.IsZero() && m.Started.Truncate(time.Millisecond).After(at) {
 		return nil, errTooEarly(at, m.Started)
 	}
-	b, sums := &Backup{Manifest: m, Close: func() {}}, make([][]blockSum, len(m.Files))
+	b, sums := &Backup{Manifest: m, Close: func() {}, closures: make([]kv.Closures, m.Ensembles)}, make([][]blockSum, len(m.Files))
 	b.reread = func(ctx context.Context, i int, visit func(table.Entry)) error {
 		unchanged := func(block int, sum blockSum) error {
 			if block >= len(sums[i]) || sum != sums[i][block] {
@@ -93,21 +94,29 @@ func openPlain(ctx context.Context, dir string, at time.Time) (*Backup, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	b.findUnfinished()
 	return b, nil
+}
+
+// findUnfinished follows noteFate. The ensembles that waited to be opened may have lost their closures.
+func (b *Backup) findUnfinished() {
+	for _, job := range bulk.HalfDone(b.closures, func(ensemble int) bool {
+		first, _ := slot.Range(ensemble, b.Ensembles)
+		return b.Closed.Has(first)
+	}) {
+		b.Unfinished.List = append(b.Unfinished.List, kv.Closure{Job: job, Stage: kv.ChangingKeys})
+	}
 }
 
 // noteFate takes in what an entry says of work that spans ensembles.
 func (b *Backup) noteFate(ensemble int, e table.Entry) {
-	if e.OfFeeds() {
+	if e.OfFeeds() || e.Form() == table.ClosuresForm {
 		b.noting.Lock()
 		defer b.noting.Unlock()
-		b.feeds.Note(ensemble, e)
-	}
-	if ensemble == bulk.Home && e.Form() == table.ClosuresForm {
-		for _, c := range kv.ReadClosures(e).List {
-			if c.Stage == kv.ChangingKeys {
-				b.Unfinished.List = append(b.Unfinished.List, kv.Closure{Job: c.Job, Stage: c.Stage})
-			}
+		if e.OfFeeds() {
+			b.feeds.Note(ensemble, e)
+		} else {
+			b.closures[ensemble] = kv.ReadClosures(e)
 		}
 	}
 	for _, part := range participant.CommittedParts(e) {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -14,6 +15,11 @@ func (s Slots) With(first, last int) Slots {
 		s, first = s[:n], s[n][0]
 	}
 	return append(s, [2]int{first, last})
+}
+
+// Has reports whether a slot is among them.
+func (s Slots) Has(slot int) bool {
+	return slices.ContainsFunc(s, func(run [2]int) bool { return run[0] <= slot && slot <= run[1] })
 }
 
 func (s Slots) String() string {

@@ -120,6 +120,34 @@ func (o Operator) checkRoom(ctx context.Context, bytes float64) error {
 	return nil
 }
 
+// mendPrefixes follows a loss of data, given a status that lists the ensembles which wait to be opened.
+func (o Operator) mendPrefixes(ctx context.Context, s *admin.Status) error {
+	restarted := map[int]bool{}
+	for _, outage := range s.Unavailable {
+		for i := 0; isClosed(outage) && i < len(outage.Ensembles); i++ {
+			restarted[int(outage.Ensembles[i])] = true
+		}
+	}
+	if len(s.ClosedPrefixes) == 0 || len(restarted) == 0 {
+		return nil
+	}
+	w, err := o.newWalk(ctx)
+	if err != nil {
+		return err
+	}
+	unfinished, over, err := bulk.Mend(w, func(ensemble int) bool { return restarted[ensemble] })
+	if err != nil {
+		return fmt.Errorf("an import or a delete has closed a prefix, and not every ensemble could be told: %w", err)
+	}
+	for _, job := range over {
+		o.say("The %s of the prefix %q was not half done, so that is no longer closed. Like any other, its keys may be missing or old in the slots that lost data.", job.Name(), job.Prefix)
+	}
+	for _, job := range unfinished {
+		o.say("The prefix %q stays closed, since its %s had not finished. %s", job.Prefix, job.Name(), wayOut(string(job.Prefix), job.Name()))
+	}
+	return nil
+}
+
 // OpenPrefix gives up the import or the delete that has closed a prefix, if that is confirmed, and leaves its keys as they are.
 func (o Operator) OpenPrefix(ctx context.Context, prefix string, confirmed bool) error {
 	if !confirmed {

@@ -62,6 +62,10 @@ func (o Operator) AcceptLoss(ctx context.Context, opt LossOptions) error {
 	if status == nil {
 		return fmt.Errorf("their slots are closed, and the cluster has a new address, which `tutti status` shows: %w", err)
 	}
+	o.Client.Rename(status.Address.Name)
+	if err := o.mendPrefixes(ctx, status); err != nil {
+		o.say("Warning: %v. `tutti open` tries again.", err)
+	}
 	status.Unavailable = slices.DeleteFunc(status.Unavailable, isClosed)
 	o.print().outages(status)
 	o.say("The cluster has a new name. Under the old one, clients can still use all other slots, but never these.")

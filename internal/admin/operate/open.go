@@ -21,6 +21,9 @@ func (o Operator) Open(ctx context.Context) error {
 		if given := o.Client.Given(); given.Named() && given.Name != status.Address.Name {
 			return fmt.Errorf("data has been given up since the cluster was named %s, so nothing has been opened; `tutti status` says what is closed, and shows the present address", given.Name)
 		}
+		if err := o.mendPrefixes(ctx, status); err != nil {
+			return fmt.Errorf("nothing has been opened: %w", err)
+		}
 	}
 	plan, err := o.do(ctx, admin.Command{Verb: admin.Open, Generation: seen})
 	if err != nil {

@@ -163,12 +163,14 @@ func (c *Command) Began() bool { return c.began }
 
 // GiveUp opens the prefix with its keys as they are, whatever job has it. It reports false if none has.
 func (c *Command) GiveUp() (wasClosed bool, err error) {
-	home, err := c.order(Order{Verb: Look, Ensemble: Home})
-	held := closureOf(home.Closures, c.Prefix)
-	if err != nil || held == nil {
+	all, err := lookEverywhere(c.Cluster)
+	latest := latestOf(all, c.Prefix)
+	if err != nil || latest == nil {
 		return false, err
-	} else if isOver(held) {
-		return true, c.open(held.Run)
+	}
+	held := closureOf(all[Home], c.Prefix)
+	if held == nil || isOver(held) {
+		return true, c.open(latest.Run)
 	}
 	// Taking the job over keeps its last run from changing keys once clients are in.
 	c.Job = held.Job

@@ -93,9 +93,3 @@ func (a *ahead) clear() {
 	for a.remove(func(*comingOffer) bool { return true }) != nil {
 	}
 }
-
-func (a *ahead) has() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return len(a.offers) > 0
-}

@@ -39,7 +39,6 @@ const (
 )
 
 var (
-	errWrongPass    = wire.Errorf(wire.WrongPass, "invalid username-password pair or user is disabled.")
 	errUsersLag     = wire.Errorf(wire.TryAgain, "the nodes that can be reached know no such user and password, but their list of users is out of date")
 	errManyAccounts = wire.Errorf(wire.TryAgain, "this gateway is serving %d users already", maxAccounts)
 )
@@ -189,7 +188,7 @@ func (a *accounts) clients() []*client.Client {
 // login returns the account for credentials that the cluster accepts. The caller must release it.
 func (a *accounts) login(deadline time.Time, from netip.Addr, user, password string) (*account, *wire.Error) {
 	if password == "" || !resp.FitsLogin(user, password) {
-		return nil, errWrongPass
+		return nil, resp.ErrWrongPass
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
@@ -329,14 +328,14 @@ func (a *accounts) judge(ctx context.Context, key [sha256.Size]byte, user string
 	case !v.given():
 		return v, errNoReply
 	case v.outdated && v.revision < a.revoked[key]:
-		return v, errWrongPass
+		return v, resp.ErrWrongPass
 	case !v.wrong:
 		return v, nil
 	}
 	if a.revoked[key] = v.revision; v.outdated && uint64(v.revision) < a.scout.newest.Load() {
 		return v, errUsersLag
 	}
-	return v, errWrongPass
+	return v, resp.ErrWrongPass
 }
 
 func (a *accounts) acquire(key [sha256.Size]byte) *account {

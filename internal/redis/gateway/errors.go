@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/brightgate/tutti/client"
@@ -10,7 +11,6 @@ import (
 )
 
 var (
-	errUnknown = wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be")
 	errHungUp  = wire.Errorf(wire.Err, "the write was not run, because the client had closed its side of the connection; keep it open until the reply comes")
 	errPaused  = wire.Errorf(wire.TryAgain, "the write was not run, because the gateway was paused while it waited")
 	errFenced  = wire.Errorf(wire.TryAgain, "an earlier write of its keys has not ended; see tutti status")
@@ -75,6 +75,9 @@ func notApplied(obstacle error) *wire.Error {
 	}
 	return errNoReply
 }
+
+// failureOf returns the reply to a command that has had no effect, whatever the reason.
+func failureOf(err error) *wire.Error { return cmp.Or(lastingError(err), notApplied(err)) }
 
 // neverSent is notApplied for a command that the fence may have stopped.
 func neverSent(t *admission.Ticket, obstacle error) *wire.Error {

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/redis/scan"
@@ -10,19 +10,12 @@ import (
 
 const flushesAtOnce = 512
 
-// flushStep deletes some keys from each cursor on, and returns the places at which to go on, as TUTTI.FLUSH does.
-type flushStep func(cursors []uint64) ([]int, *wire.Error)
-
-// flushCluster empties all of so many ensembles.
-func flushCluster(ensembles int, step flushStep) *wire.Error {
-	all := make([]int, ensembles)
-	for ensemble := range all {
-		all[ensemble] = ensemble
-	}
+// flush empties every ensemble.
+func (g *Gateway) flush(cluster surveyed) *wire.Error {
 	// The second pass is for the pools that the first has met before their claims.
 	for range 2 {
-		for some := range slices.Chunk(all, flushesAtOnce) {
-			if err := step.pass(some); err != nil && err.Code != wire.Err {
+		for first := 0; first < cluster.ensembles; first += flushesAtOnce {
+			if err := g.flushSome(cluster, first, min(first+flushesAtOnce, cluster.ensembles)); err != nil && err.Code != wire.Err {
 				// The other codes would say that nothing has changed, or that nothing more will.
 				return wire.Errorf(wire.Err, "only some keys may have been deleted, so send it again: %s", err.Text)
 			} else if err != nil {
@@ -33,13 +26,19 @@ func flushCluster(ensembles int, step flushStep) *wire.Error {
 	return nil
 }
 
-func (step flushStep) pass(ensembles []int) *wire.Error {
+// flushSome makes one pass over the ensembles from first up to end, side by side. Each step has the time of a command.
+func (g *Gateway) flushSome(cluster surveyed, first, end int) *wire.Error {
 	var cursors []uint64
-	for _, ensemble := range ensembles {
+	for ensemble := first; ensemble < end; ensemble++ {
 		cursors = append(cursors, uint64(ensemble)*mux.ScanPlaces)
 	}
 	for len(cursors) > 0 {
-		places, err := step(cursors)
+		var steps []question
+		for _, cursor := range cursors {
+			steps = append(steps, atCursor("TUTTI.FLUSH", cursor))
+		}
+		cluster.deadline = g.answerBy(time.Now())
+		places, err := cluster.askNumbers(1, steps)
 		if err != nil {
 			return err
 		}

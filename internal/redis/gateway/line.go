@@ -319,7 +319,7 @@ func (l *line) gotReplies(replies []mux.Reply) {
 	over := admission.Settle(run)
 	for i, sent := range run[:over] {
 		if sent.Fate == admission.Unknown {
-			l.fail(l.waiting[i], errUnknown)
+			l.fail(l.waiting[i], resp.ErrUnknown)
 		} else {
 			l.justAnswered = true
 			l.caller.reply(l.waiting[i], replies[i].Body)

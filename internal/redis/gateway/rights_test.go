@@ -147,7 +147,7 @@ func TestNodesThatLagLetInAllButThoseKnownToBeRevoked(t *testing.T) {
 func TestAPasswordThatNoNodeWouldReadIsWrong(t *testing.T) {
 	t.Parallel()
 	_, a := startJudges(t)
-	for length, want := range map[int]*wire.Error{993: nil, 994: errWrongPass, 1 << 20: errWrongPass} {
+	for length, want := range map[int]*wire.Error{993: nil, 994: resp.ErrWrongPass, 1 << 20: resp.ErrWrongPass} {
 		if _, err := a.login(time.Now().Add(testPatience), netip.Addr{}, "ann", strings.Repeat("x", length)); err != want {
 			t.Errorf("%d bytes gave %v", length, err)
 		}
@@ -196,7 +196,7 @@ func TestARevokedUsersRetriesHardlyDelayOthers(t *testing.T) {
 				}
 				asked++
 				r.add(key)
-				return nil, resp.AsMiss(errWrongPass)
+				return nil, resp.AsMiss(resp.ErrWrongPass)
 			})
 			time.Sleep(time.Millisecond)
 		}

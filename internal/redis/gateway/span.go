@@ -150,7 +150,7 @@ func (s *span) ended() {
 	case errors.Is(err, client.ErrUnknown) && refusal != nil && refusal.Code == wire.Lost:
 		s.fail(refusal) // Sending it again would tell no more.
 	case !errors.Is(err, client.ErrNotApplied):
-		s.fail(errUnknown) // Its marks make that final, since no read of its keys succeeds before it is decided.
+		s.fail(resp.ErrUnknown) // Its marks make that final, since no read of its keys succeeds before it is decided.
 	case s.verdict == admission.Restart:
 		s.recall()
 		s.start()

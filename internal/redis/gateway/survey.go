@@ -35,29 +35,28 @@ var errMalformed = wire.Errorf(wire.Err, "a node's reply made no sense")
 type surveyed struct {
 	*client.Client
 	ensembles int
-	deadline  time.Time
-	payer     uint32
+	// ctx ends at the first deadline. A flush has a new one for each step.
+	ctx      context.Context
+	deadline time.Time
+	payer    uint32
 }
 
 // survey runs ask once the cluster has been reached, the fence has let it read what it begins with, and it is this caller's turn.
 // It has no place while it is at the fence, where a bulk load can keep it for a second.
 func (c *caller) survey(arrived time.Time, beginsWith func(surveyed) admission.Footprint, ask func(surveyed) *wire.Error) *wire.Error {
-	g := c.gateway
-	for c.account.client.Load() == nil {
-		if time.Now().After(g.answerBy(arrived)) {
-			return notApplied(c.account.lastTrouble())
-		}
-		time.Sleep(retryAfter)
+	deadline := c.gateway.answerBy(arrived)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	cluster, err := c.cluster(ctx)
+	if err != nil {
+		return err
 	}
-	s := surveyed{Client: c.account.client.Load(), payer: c.payer}
-	s.ensembles = s.Ensembles()
-	if s.deadline = g.answerBy(arrived); !c.passFence(beginsWith(s), s.deadline) {
+	s := surveyed{Client: cluster, ensembles: cluster.Ensembles(), ctx: ctx, deadline: deadline, payer: c.payer}
+	if !c.passFence(beginsWith(s), deadline) {
 		return errFenced
 	}
-	ctx, cancel := context.WithDeadline(context.Background(), s.deadline)
-	defer cancel()
-	err := errBusy
-	c.inTurn(ctx, g.surveys, func() { err = ask(s) })
+	err = errBusy
+	c.inTurn(ctx, c.gateway.surveys, func() { err = ask(s) })
 	return err
 }
 
@@ -78,52 +77,54 @@ func (s surveyed) scanning(cursor uint64) admission.Footprint {
 }
 
 // awaitMarks is needed because a node answers a survey without waiting for them.
-func (s surveyed) awaitMarks() {
-	ctx, cancel := context.WithDeadline(context.Background(), s.deadline)
-	defer cancel()
-	s.AwaitSpans(ctx)
+func (s surveyed) awaitMarks() { s.AwaitSpans(s.ctx) }
+
+// A question is a command for the leader of an ensemble.
+type question struct {
+	ensemble int
+	args     command.Args
 }
 
-// question returns a call that sends a command to the leader of an ensemble, and then gives done the
-// reply or an error.
-func question(cluster surveyed, ensemble, writes int, args command.Args, done func([]byte, *wire.Error)) *client.Call {
-	asked := []client.Relayed{{Encoded: wire.AppendCommand(nil, args), ReplyLimit: maxScanReply}}
-	first, _ := slot.Range(ensemble, cluster.ensembles)
-	call := &client.Call{Timeout: max(time.Until(cluster.deadline), 1)}
-	call.Relay(client.Relay{Slot: first, Commands: asked, Writes: writes, Costly: true, Payer: cluster.payer})
-	call.Done = func(*client.Call) {
-		switch {
-		case call.Err == nil:
-			done(call.Replies[0].Body, wire.ParseError(call.Replies[0].Body))
-		case lastingError(call.Err) != nil:
-			done(nil, lastingError(call.Err))
-		default:
-			done(nil, notApplied(call.Err))
-		}
-	}
-	return call
-}
-
-// askAll sends a command with one argument to many ensembles at once, and returns their replies, which are integers.
-// An argument belongs to the ensemble that has its quotient by perEnsemble.
-func askAll(cluster surveyed, name string, writes int, arguments []uint64, perEnsemble uint64) ([]int, *wire.Error) {
-	numbers, failures := make([]int, len(arguments)), make([]*wire.Error, len(arguments))
-	calls := make([]*client.Call, len(arguments))
+// ask sends some questions at once, and returns their replies or the first error. Each may write if writes is 1.
+func (s surveyed) ask(writes int, questions ...question) ([]any, *wire.Error) {
+	replies, failures := make([]any, len(questions)), make([]*wire.Error, len(questions))
+	calls := make([]*client.Call, len(questions))
 	var answered sync.WaitGroup
-	for i, argument := range arguments {
-		args := command.Args{[]byte(name), strconv.AppendUint(nil, argument, 10)}
-		calls[i] = question(cluster, int(argument/perEnsemble), writes, args, func(reply []byte, err *wire.Error) {
-			number, ok := client.DecodeReply(reply).(int64)
-			if numbers[i] = int(number); !ok {
-				failures[i] = cmp.Or(err, errMalformed)
+	for i, q := range questions {
+		asked := []client.Relayed{{Encoded: wire.AppendCommand(nil, q.args), ReplyLimit: maxScanReply}}
+		first, _ := slot.Range(q.ensemble, s.ensembles)
+		calls[i] = &client.Call{Timeout: max(time.Until(s.deadline), 1), Done: func(call *client.Call) {
+			defer answered.Done()
+			if call.Err != nil {
+				failures[i] = failureOf(call.Err)
+			} else {
+				replies[i], failures[i] = client.DecodeReply(call.Replies[0].Body), wire.ParseError(call.Replies[0].Body)
 			}
-			answered.Done()
-		})
+		}}
+		calls[i].Relay(client.Relay{Slot: first, Commands: asked, Writes: writes, Costly: true, Payer: s.payer})
 	}
 	answered.Add(len(calls))
-	cluster.Start(calls...)
+	s.Start(calls...)
 	answered.Wait()
-	return numbers, cmp.Or(failures...)
+	return replies, cmp.Or(failures...)
+}
+
+// askNumbers is ask for replies that are integers.
+func (s surveyed) askNumbers(writes int, questions []question) ([]int, *wire.Error) {
+	replies, err := s.ask(writes, questions...)
+	numbers := make([]int, len(replies))
+	for i, reply := range replies {
+		number, ok := reply.(int64)
+		if numbers[i] = int(number); !ok {
+			return nil, cmp.Or(err, errMalformed)
+		}
+	}
+	return numbers, nil
+}
+
+// atCursor returns a command for the ensemble of a cursor.
+func atCursor(name string, cursor uint64, options ...[]byte) question {
+	return question{int(cursor / mux.ScanPlaces), append(command.Args{[]byte(name), strconv.AppendUint(nil, cursor, 10)}, options...)}
 }
 
 // Count implements resp.Upstream. Each ensemble is counted at an instant of its own.
@@ -131,11 +132,11 @@ func (c *caller) Count(arrived time.Time) (total int, err *wire.Error) {
 	everything := func(s surveyed) admission.Footprint { return s.reading(0, s.ensembles) }
 	err = c.survey(arrived, everything, func(cluster surveyed) *wire.Error {
 		cluster.awaitMarks()
-		all := make([]uint64, cluster.ensembles)
+		all := make([]question, cluster.ensembles)
 		for i := range all {
-			all[i] = uint64(i)
+			all[i] = question{i, command.Args{[]byte("TUTTI.COUNT"), []byte(strconv.Itoa(i))}}
 		}
-		counts, err := askAll(cluster, "TUTTI.COUNT", 0, all, 1)
+		counts, err := cluster.askNumbers(0, all)
 		for _, count := range counts {
 			total += count
 		}
@@ -162,19 +163,15 @@ func (c *caller) Flush(arrived time.Time) *wire.Error {
 		if err := c.mayWrite(f, g.pauses.instant(now), now); err != nil {
 			return err
 		}
-		return flushCluster(cluster.ensembles, func(cursors []uint64) ([]int, *wire.Error) {
-			cluster.deadline = g.answerBy(time.Now())
-			return askAll(cluster, "TUTTI.FLUSH", 1, cursors, mux.ScanPlaces)
-		})
+		return g.flush(cluster)
 	})
 }
 
 // checkFlushable keeps a FLUSHALL that the cluster refuses from holding up every other command. It sends a step
 // without a cursor, of which a node complains only if it would have run the step.
 func (s surveyed) checkFlushable() *wire.Error {
-	ended := make(chan *wire.Error, 1)
-	s.Start(question(s, 0, 0, command.Args{[]byte("TUTTI.FLUSH"), []byte("none")}, func(_ []byte, err *wire.Error) { ended <- err }))
-	if err := cmp.Or(<-ended, errMalformed); err.Text != command.ErrInteger.Text {
+	_, err := s.ask(0, question{0, command.Args{[]byte("TUTTI.FLUSH"), []byte("none")}})
+	if err = cmp.Or(err, errMalformed); err.Text != command.ErrInteger.Text {
 		return err
 	}
 	return nil
@@ -217,16 +214,11 @@ func (c *caller) Scan(arrived time.Time, cursor uint64, count, wanted int, optio
 // scanEnsemble takes one step of a SCAN, within the cursor's ensemble.
 func scanEnsemble(cluster surveyed, cursor uint64, options command.Args) (next uint64, keys [][]byte, err *wire.Error) {
 	cluster.awaitMarks()
-	var page []any
-	ended := make(chan *wire.Error, 1)
-	args := append(command.Args{[]byte("TUTTI.SCAN"), strconv.AppendUint(nil, cursor, 10)}, options...)
-	cluster.Start(question(cluster, int(cursor/mux.ScanPlaces), 0, args, func(reply []byte, err *wire.Error) {
-		page, _ = client.DecodeReply(reply).([]any)
-		ended <- err
-	}))
-	if err := <-ended; err != nil {
+	replies, err := cluster.ask(0, atCursor("TUTTI.SCAN", cursor, options...))
+	if err != nil {
 		return 0, nil, err
 	}
+	page, _ := replies[0].([]any)
 	if len(page) != 2 {
 		return 0, nil, errMalformed
 	}

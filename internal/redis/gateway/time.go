@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"time"
 
@@ -13,11 +11,9 @@ import (
 // TimeOfDay implements resp.Upstream. It asks a node.
 func (c *caller) TimeOfDay(arrived time.Time) (now table.Wall, failure *wire.Error) {
 	failure = c.survey(arrived, readsNothing, func(cluster surveyed) *wire.Error {
-		ctx, cancel := context.WithDeadline(context.Background(), cluster.deadline)
-		defer cancel()
-		reply, err := cluster.Do(ctx, "TIME")
+		reply, err := cluster.Do(cluster.ctx, "TIME")
 		if err != nil {
-			return cmp.Or(lastingError(err), notApplied(err))
+			return failureOf(err)
 		}
 		var seconds, microseconds table.Wall
 		if _, err := fmt.Sscanf(fmt.Sprintf("%s", reply), "[%d %d]", &seconds, &microseconds); err != nil {

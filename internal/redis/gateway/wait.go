@@ -118,11 +118,8 @@ func (c *caller) Wait(ctx context.Context, end time.Time, seen []watch.Seen) ([]
 		return c.readForWait(ctx, cluster, keys)
 	}
 	items, err := cluster.WaitReading(ctx, time.Until(end), read, items...)
-	if lasting := lastingError(err); lasting != nil {
-		return nil, lasting
-	}
 	if err != nil {
-		return nil, notApplied(err)
+		return nil, failureOf(err)
 	}
 	var entries []table.Entry
 	for _, item := range items {

@@ -16,7 +16,6 @@ import (
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/basket"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
@@ -185,7 +184,7 @@ func (f *Forwarded) Prefetch() { prefetch.Value(f) }
 func (f *Forwarded) Fail(err *wire.Error) {
 	s := &f.request
 	if s.op.err = err; f.Doubt.Conclude(admission.Barred) == admission.Unknown {
-		s.op.err = failures[kv.Unknown]
+		s.op.err = ErrUnknown
 	}
 	s.conn.forwarder.overdue.Store(true)
 	f.finish()

@@ -30,7 +30,7 @@ var (
 )
 
 // ErrWrongAgain is a gateway's answer to credentials that the cluster keeps refusing. They are no new guess, and delay nobody.
-var ErrWrongAgain = wire.Errorf(wire.WrongPass, "%s", errWrongPass.Text)
+var ErrWrongAgain = wire.Errorf(wire.WrongPass, "%s", ErrWrongPass.Text)
 
 // AsMiss returns what the refusal of a login counts as.
 func AsMiss(refusal *wire.Error) auth.Miss {
@@ -59,11 +59,11 @@ func FitsLogin(user, password string) bool {
 func refusalOf(node Backend, user string) *wire.Error {
 	switch {
 	case auth.IsBuiltIn(user):
-		return errWrongPass
+		return ErrWrongPass
 	case !node.Confirmed():
 		return errUsersUnconfirmed
 	}
-	return wire.Errorf(wire.WrongPass, "%s", auth.AsOf(errWrongPass.Text, root.UsersRevision(node.Meta())))
+	return wire.Errorf(wire.WrongPass, "%s", auth.AsOf(ErrWrongPass.Text, root.UsersRevision(node.Meta())))
 }
 
 // visit is a stretch of a connection's life as a stranger. It begins when the connection is accepted or gives up its role.
@@ -119,7 +119,7 @@ func (c *conn) login(user, password string) *wire.Error {
 		return nil
 	}
 	check := c.executor.prepareLogin(user, password)
-	refusal := errWrongPass
+	refusal := ErrWrongPass
 	authenticate := func() (grant *auth.Grant, _ auth.Miss) {
 		grant, refusal = check()
 		return grant, AsMiss(refusal)

@@ -145,6 +145,9 @@ func (c *conn) keepPlace(s *submitted) bool {
 	return room
 }
 
+// ErrUnknown is the reply to a write whose outcome is not known.
+var ErrUnknown = wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be")
+
 var failures = [...]*wire.Error{
 	kv.Electing:   wire.Errorf(wire.TryAgain, "the slot's ensemble is electing a leader, or its leader does not know the time; see tutti status"),
 	kv.Overloaded: wire.Errorf(wire.TryAgain, "the node is overloaded"),
@@ -156,7 +159,7 @@ var failures = [...]*wire.Error{
 	kv.OverBudget: wire.Errorf(wire.OutOfMemory, "this client's share of the room for saved replies is used up; try again when some have ended, and give a shorter KEEP"),
 	kv.Closed:     errClosed,
 	kv.Renamed:    errRenamed,
-	kv.Unknown:    wire.Errorf(wire.Timeout, "the write may or may not have been applied, but if it has not, it never will be"),
+	kv.Unknown:    ErrUnknown,
 }
 
 func (c *conn) writeScan(cursor uint64, keys [][]byte) *wire.Error {

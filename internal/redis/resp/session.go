@@ -16,7 +16,8 @@ const redisVersion = "7.2.0"
 
 const maxClientName = 256
 
-var errWrongPass = wire.Errorf(wire.WrongPass, "invalid username-password pair or user is disabled.")
+// ErrWrongPass has Redis's words.
+var ErrWrongPass = wire.Errorf(wire.WrongPass, "invalid username-password pair or user is disabled.")
 
 // errNoPasswords begins with Redis's words, which libraries look for.
 var errNoPasswords = wire.Errorf(wire.Err, "AUTH <password> called without any password configured for the default user. This cluster checks no passwords, so give it none")

@@ -19,8 +19,8 @@ const (
 	timePerPoint = 150 * time.Microsecond
 )
 
-// chronicler keeps this node's diary, and reads everybody's for whoever looks.
-type chronicler struct {
+// activityLog keeps this node's diary, and reads everybody's for whoever looks.
+type activityLog struct {
 	server   *Server
 	diary    activity.Diary
 	timeline activity.Timeline
@@ -32,7 +32,7 @@ type chronicler struct {
 }
 
 // now is the fleet's time if that is known, so that all nodes end their steps together.
-func (c *chronicler) now() time.Time {
+func (c *activityLog) now() time.Time {
 	if wall := c.server.node.Load().TimeOfDay(); wall != 0 {
 		return time.UnixMicro(int64(wall))
 	}
@@ -42,13 +42,13 @@ func (c *chronicler) now() time.Time {
 // KeepDiary records the node's activity until ctx ends. It must follow Attach.
 func (s *Server) KeepDiary(ctx context.Context) {
 	for {
-		due := time.Now().Add(activity.UntilStepEnds(s.chronicler.now()))
+		due := time.Now().Add(activity.UntilStepEnds(s.activity.now()))
 		if !wait.For(ctx, time.Until(due)) {
 			return
 		}
 		node, counts := s.node.Load(), activity.CountsOf(s.front.Stats())
 		counts.Syncs, counts.RoundTrips = s.cfg.Store.Commits(), node.RoundTrips()
-		s.chronicler.diary.Record(activity.Reading{Due: due, At: time.Now(), Totals: counts, Pauses: node.Pauses()}, s.front.TakeHottest)
+		s.activity.diary.Record(activity.Reading{Due: due, At: time.Now(), Totals: counts, Pauses: node.Pauses()}, s.front.TakeHottest)
 	}
 }
 
@@ -57,14 +57,14 @@ type diaryPages struct {
 	Points []activity.Point
 }
 
-func (c *chronicler) read(_ context.Context, after uint64) (diaryPages, error) {
+func (c *activityLog) read(_ context.Context, after uint64) (diaryPages, error) {
 	return diaryPages{c.server.cfg.Self.ID, c.diary.After(time.Now(), after)}, nil
 }
 
-func (c *chronicler) ServeHTTP(w http.ResponseWriter, r *http.Request) { c.current().serve(w, r) }
+func (c *activityLog) ServeHTTP(w http.ResponseWriter, r *http.Request) { c.current().serve(w, r) }
 
 // current is not bound to any request, because others may be waiting for it.
-func (c *chronicler) current() document {
+func (c *activityLog) current() document {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Now().Before(c.staleAt) {

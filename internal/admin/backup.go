@@ -121,7 +121,7 @@ func (s *Server) importEntries(ctx context.Context, req importRequest) (done str
 		return done, err
 	}
 	if op.err == errNewEpoch {
-		if _, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}}); err != nil {
+		if _, err := s.askRoot(ctx, rootRequest{Command: Command{Verb: catchUp}}); err != nil {
 			return done, err
 		}
 		op.caughtUpIn = op.ranIn

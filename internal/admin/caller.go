@@ -39,7 +39,7 @@ func (s *Server) confirmCaller(ctx context.Context) error {
 	if c.forRoot() == nil {
 		return nil
 	}
-	_, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}})
+	_, err := s.askRoot(ctx, rootRequest{Command: Command{Verb: catchUp}})
 	if err != nil && !rpc.Refused(err) {
 		return rpc.Refuse("nothing has changed, because the root cannot confirm that %s is still an admin: give the nodes' own admin.password, without --user", c.User)
 	}

@@ -111,11 +111,11 @@ func (c *Client) Do(ctx context.Context, command Command) (*Plan, error) {
 		if err != nil {
 			return nil, err
 		}
-		if command.Verb.isFenced() {
+		if command.Verb.hasPrecondition() {
 			command.Seen = before.Revision
 		}
 		after, err := c.plan(ctx, commandPath, command)
-		if c.adrift && command.Verb.isFenced() && !command.DryRun && rpc.Refused(err) && !isOvertaken(err) {
+		if c.adrift && command.Verb.hasPrecondition() && !command.DryRun && rpc.Refused(err) && !isOvertaken(err) {
 			return nil, c.makeFinal(ctx, err)
 		}
 		if !isOvertaken(err) || !wait.For(ctx, rand.N(retryEvery)) {

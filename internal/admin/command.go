@@ -108,11 +108,11 @@ const (
 	Finalize         Verb = "finalize"
 	// catchUp changes nothing. A node that asks for it has all that the root had decided by then.
 	catchUp Verb = "catch-up"
-	// shutOut changes nothing either, but is fenced, so no copy of an earlier command takes effect after it.
+	// shutOut changes nothing either, but has a precondition, so no copy of an earlier command takes effect after it.
 	shutOut Verb = "shut-out"
 )
 
-// Command is an operator's request to the root. Every one is safe to repeat, and Seen shuts out late copies: see fence.
+// Command is an operator's request to the root. Every one is safe to repeat, and Seen shuts out late copies: see root.Precondition.
 type Command struct {
 	Verb Verb   `json:"verb"`
 	Node string `json:"node,omitzero"`
@@ -131,7 +131,7 @@ type Command struct {
 	PeersIn   *meta.Quotas `json:"peers_in,omitzero"`
 	LeadersIn *string      `json:"leaders_in,omitzero"`
 	Feed      Feed         `json:"feed,omitzero"`
-	// Since and Seen are as in root.Fence.
+	// Since and Seen are as in root.Precondition.
 	Since meta.Revision `json:"since,omitzero"`
 	// Generation is, for AcceptLoss and Open, the newest that the operator saw among the ensembles.
 	Generation uint32 `json:"generation,omitzero"`
@@ -220,8 +220,8 @@ func (c Command) notYetRestarted(s *meta.State) []quorum.EnsembleID {
 	})
 }
 
-// petition is what one node asks of the root's leader: a command, a change of users, or a join.
-type petition struct {
+// rootRequest is what one node asks of the root's leader: a command, a change of users, or a join.
+type rootRequest struct {
 	Command Command     `json:",omitzero"`
 	User    *UserChange `json:",omitzero"`
 	Join    *meta.Node  `json:",omitzero"`
@@ -231,12 +231,12 @@ type petition struct {
 	Caller *root.Caller `json:",omitzero"`
 }
 
-func (p petition) forRoot(unixSecond func() (uint32, error)) root.Command {
+func (p rootRequest) forRoot(unixSecond func() (uint32, error)) root.Command {
 	if p.User != nil {
 		return p.User.forRoot()
 	}
 	if p.Join == nil {
-		return p.Command.fence(p.Command.forRoot(unixSecond))
+		return p.Command.withPrecondition(p.Command.forRoot(unixSecond))
 	}
 	return func(s *meta.State) ([]meta.Record, error) {
 		if owner := Owner(s, p.Join.Name); owner != nil && owner.ID != p.Join.ID && owner.ID != p.Ousts {
@@ -259,13 +259,13 @@ func Owner(s *meta.State, name string) *meta.Node {
 // Join has the root record a node, in place of ousts if that is not zero. It returns when
 // this node's metadata shows it.
 func (s *Server) Join(ctx context.Context, joiner meta.Node, ousts quorum.NodeID) error {
-	_, err := s.petition(ctx, petition{Join: &joiner, Ousts: ousts})
+	_, err := s.askRoot(ctx, rootRequest{Join: &joiner, Ousts: ousts})
 	return err
 }
 
 func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 	if c.DryRun {
-		state, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}})
+		state, err := s.askRoot(ctx, rootRequest{Command: Command{Verb: catchUp}})
 		if err != nil {
 			return nil, err
 		}
@@ -292,15 +292,15 @@ func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 			return nil, err
 		}
 	}
-	state, err := s.petition(ctx, petition{Command: c})
+	state, err := s.askRoot(ctx, rootRequest{Command: c})
 	if err != nil {
 		return nil, err
 	}
 	return planOf(state, root.Plan(state)), nil
 }
 
-// petition returns metadata that includes the root's decision.
-func (s *Server) petition(ctx context.Context, p petition) (*meta.State, error) {
+// askRoot returns metadata that includes the root's decision.
+func (s *Server) askRoot(ctx context.Context, p rootRequest) (*meta.State, error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	n := s.node.Load()
@@ -318,7 +318,7 @@ func (s *Server) petition(ctx context.Context, p petition) (*meta.State, error) 
 }
 
 // deliver tries one node after another until the root's leader answers, and returns a revision that includes its decision.
-func (p petition) deliver(ctx context.Context, caller rpc.Caller, guess func(attempt int) string) (meta.Revision, error) {
+func (p rootRequest) deliver(ctx context.Context, caller rpc.Caller, guess func(attempt int) string) (meta.Revision, error) {
 	var decided meta.Revision
 	var cause error
 	adrift := false
@@ -346,7 +346,7 @@ func (p petition) deliver(ctx context.Context, caller rpc.Caller, guess func(att
 	}
 }
 
-// leadsNoRoot follows a node's name in its answer to a petition that it has not looked at. Every release has these words.
+// leadsNoRoot follows a node's name in its answer to a request that it has not looked at. Every release has these words.
 const leadsNoRoot = " does not lead the root"
 
 func mayHaveBeenDecided(failure error) bool {
@@ -355,7 +355,7 @@ func mayHaveBeenDecided(failure error) bool {
 }
 
 // send passes an operator's deadline on, since the root's leader may be paused too.
-func (p petition) send(ctx context.Context, caller rpc.Caller, to string, decided *meta.Revision) error {
+func (p rootRequest) send(ctx context.Context, caller rpc.Caller, to string, decided *meta.Revision) error {
 	if p.Join != nil || p.Command.Verb == catchUp {
 		return caller.Call(ctx, to, peerCommandPath, p, decided)
 	}
@@ -375,7 +375,7 @@ func (s *Server) guessRoot(attempt int) *meta.Node {
 }
 
 // decide runs on the root's leader, and returns a revision that includes the decision.
-func (s *Server) decide(ctx context.Context, p petition) (meta.Revision, error) {
+func (s *Server) decide(ctx context.Context, p rootRequest) (meta.Revision, error) {
 	n := s.node.Load()
 	command := p.forRoot(n.UnixSecond)
 	if p.Caller != nil {

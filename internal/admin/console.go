@@ -27,8 +27,8 @@ const (
 	maxRateGap = 30 * time.Second
 )
 
-// A picture is one gathering of reports, shared by every browser until it is stale.
-type picture struct {
+// A cachedOverview is one gathering of reports, shared by every browser until it is stale.
+type cachedOverview struct {
 	*assessment
 	// earlier is the gathering before this one, from which rates are worked out, or nil.
 	earlier     *assessment
@@ -37,19 +37,19 @@ type picture struct {
 	document
 }
 
-// gallery keeps the latest picture. It does nothing while nobody looks.
-type gallery struct {
+// overviewCache keeps the latest overview. It does nothing while nobody looks.
+type overviewCache struct {
 	mu     sync.Mutex
-	latest *picture
+	latest *cachedOverview
 }
 
-// current returns a picture whose reports are recent and whose metadata is the latest. Only the
+// current returns an overview whose reports are recent and whose metadata is the latest. Only the
 // reports may be kept, because the node may have shown a newer view since they were gathered.
-func (g *gallery) current(self string, gather func() *assessment, reassess func(*assessment) *assessment) *picture {
+func (g *overviewCache) current(self string, gather func() *assessment, reassess func(*assessment) *assessment) *cachedOverview {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	last := g.latest
-	var next picture
+	var next cachedOverview
 	if last != nil && time.Now().Before(last.staleAt) {
 		next = *last
 		next.assessment = reassess(last.assessment)
@@ -70,7 +70,7 @@ func (g *gallery) current(self string, gather func() *assessment, reassess func(
 	return g.latest
 }
 
-func (p *picture) encode(self string) {
+func (p *cachedOverview) encode(self string) {
 	o := p.overview(p.earlier)
 	o.Self = self
 	o.At = p.at.UTC()
@@ -82,14 +82,14 @@ func refreshEvery(nodes int) time.Duration {
 	return max(minRefresh, time.Duration(nodes)*refreshPerNode)
 }
 
-// picture is not bound to any request, because others may be waiting for it.
-func (s *Server) picture() *picture {
+// latestOverview is not bound to any request, because others may be waiting for it.
+func (s *Server) latestOverview() *cachedOverview {
 	gather := func() *assessment { return s.withFeeds(context.Background(), s.survey(context.Background(), nil)) }
-	return s.gallery.current(s.cfg.Self.Name, gather, s.reassess)
+	return s.overviews.current(s.cfg.Self.Name, gather, s.reassess)
 }
 
 func (s *Server) overview(w http.ResponseWriter, r *http.Request) {
-	s.picture().serve(w, r)
+	s.latestOverview().serve(w, r)
 }
 
 // Inspection is one ensemble, as of the latest Overview.
@@ -103,7 +103,7 @@ type Inspection struct {
 }
 
 func (s *Server) inspect(r *http.Request) (*Inspection, error) {
-	p, query := s.picture(), r.URL.Query()
+	p, query := s.latestOverview(), r.URL.Query()
 	var found Inspection
 	id, err := strconv.Atoi(query.Get("id"))
 	if query.Has("key") {

@@ -22,10 +22,10 @@ func (c *stoppedClock) read(*http.Request) (clockReading, error) {
 }
 
 // node returns the address of one that has this clock, and handles petitions.
-func (c *stoppedClock) node(t *testing.T, handle func(context.Context, petition) error) string {
+func (c *stoppedClock) node(t *testing.T, handle func(context.Context, rootRequest) error) string {
 	mux := http.NewServeMux()
 	mux.Handle(peerClockPath, rpc.Get(c.read))
-	mux.Handle(peerCommandPath, rpc.Post(func(ctx context.Context, p petition) (int, error) { return 0, handle(ctx, p) }))
+	mux.Handle(peerCommandPath, rpc.Post(func(ctx context.Context, p rootRequest) (int, error) { return 0, handle(ctx, p) }))
 	return serving(t, withDeadline(c.read, mux).ServeHTTP).HTTP()
 }
 
@@ -42,17 +42,17 @@ func TestARequestLapsesAtEveryNodeThatItIsPassedTo(t *testing.T) {
 	} {
 		var relaysClock, leadersClock stoppedClock
 		caller := rpc.NewCaller(nil)
-		leader := leadersClock.node(t, func(ctx context.Context, _ petition) error {
+		leader := leadersClock.node(t, func(ctx context.Context, _ rootRequest) error {
 			leadersClock.now.Add(int64(c.leaderPauses))
 			leadersClock.boot.Add(c.leaderRestarts)
 			return checkDeadline(ctx)
 		})
-		relay := relaysClock.node(t, func(ctx context.Context, p petition) error {
+		relay := relaysClock.node(t, func(ctx context.Context, p rootRequest) error {
 			relaysClock.now.Add(int64(c.relayPauses))
 			return p.send(ctx, caller, leader, &p.Command.Seen)
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		p := petition{Command: Command{Verb: Drain}}
+		p := rootRequest{Command: Command{Verb: Drain}}
 		err := p.send(ctx, caller, relay, &p.Command.Seen)
 		if cancel(); (err != nil) != c.lapses || err != nil && err.Error() != errLapsed.Error() {
 			t.Errorf("after %s, a request that had an hour gives %v", what, err)
@@ -70,7 +70,7 @@ func TestAVerdictLapsesOnItsWayToTheHome(t *testing.T) {
 		withDeadline(clock.read, mux).ServeHTTP(w, r)
 	})
 	s := &Server{cfg: Config{Peers: rpc.NewCaller(nil)}}
-	q := &inquest{ensembles: 1, leaders: map[quorum.EnsembleID]*meta.Node{0: {PeerAddr: home.HTTP()}}}
+	q := &orphanSearch{ensembles: 1, leaders: map[quorum.EnsembleID]*meta.Node{0: {PeerAddr: home.HTTP()}}}
 	if err := s.deliverVerdict(t.Context(), q, participant.Verdict{Apply: true}); err == nil || err.Error() != errLapsed.Error() {
 		t.Errorf("a verdict that is an hour late gives %v", err)
 	}

@@ -64,7 +64,7 @@ func unchanged(a *assessment) *assessment { return a }
 
 func TestBrowsersShareOneGathering(t *testing.T) {
 	var (
-		g          gallery
+		g          overviewCache
 		gatherings int
 		browsers   sync.WaitGroup
 	)
@@ -81,9 +81,9 @@ func TestBrowsersShareOneGathering(t *testing.T) {
 
 func BenchmarkLargestOverview(b *testing.B) {
 	state, reports := fleet(1000, slot.Count, 1, 0)
-	var p *picture
+	var p *cachedOverview
 	for b.Loop() {
-		p = new(gallery).current("n0", func() *assessment { return assess(state, reports) }, unchanged)
+		p = new(overviewCache).current("n0", func() *assessment { return assess(state, reports) }, unchanged)
 	}
 	b.ReportMetric(float64(len(p.plain)), "bytes")
 	b.ReportMetric(float64(len(p.compressed)), "compressed-bytes")

@@ -42,7 +42,7 @@ func (s *Server) ready(r *http.Request) (health, error) {
 func (s *Server) examineSelf() error {
 	n := s.node.Load()
 	state, status := n.Meta(), n.Status()
-	if err := ailment(n.Self(), state, status); err != nil {
+	if err := whyUnfit(n.Self(), state, status); err != nil {
 		return err
 	}
 	return checkLinks(n.Self(), status, func(id quorum.NodeID) *report {
@@ -81,9 +81,9 @@ func checkLinks(self quorum.NodeID, status core.Status, ask func(quorum.NodeID) 
 	return asking.Wait()
 }
 
-// ailment says why a running node cannot be counted on, if so. A full node has none, since all tend to
+// whyUnfit says why a running node cannot be counted on, if so. A full node has none, since all tend to
 // fill together, and the roll that gives them more room must be able to go on.
-func ailment(self quorum.NodeID, state *meta.State, status core.Status) error {
+func whyUnfit(self quorum.NodeID, state *meta.State, status core.Status) error {
 	remains := func(id quorum.NodeID) bool {
 		n := state.Node(id)
 		return !status.Lost.Has(id) && (n == nil || n.State < meta.Lost)

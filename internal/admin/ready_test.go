@@ -24,7 +24,7 @@ func TestANodeThatCannotBeCountedOnIsNotReady(t *testing.T) {
 		"well again":    {core.Status{Aside: "slow", Probation: true}, "<nil>"},
 		"full":          {core.Status{Full: true}, "<nil>"},
 	} {
-		if err := ailment(1, state, test.status); !strings.Contains(fmt.Sprint(err), test.want) {
+		if err := whyUnfit(1, state, test.status); !strings.Contains(fmt.Sprint(err), test.want) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -60,20 +60,20 @@ func (s *Server) ownDoubts(*http.Request) (own ownDoubts, _ error) {
 	return own, nil
 }
 
-// inquest is what all the nodes have answered.
-type inquest struct {
+// orphanSearch is what all the nodes have answered.
+type orphanSearch struct {
 	state     *meta.State
 	ensembles int
 	leaders   map[quorum.EnsembleID]*meta.Node
 	doubts    []participant.Orphan
 }
 
-func (s *Server) inquire(ctx context.Context) (*inquest, error) {
-	state, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}})
+func (s *Server) findOrphans(ctx context.Context) (*orphanSearch, error) {
+	state, err := s.askRoot(ctx, rootRequest{Command: Command{Verb: catchUp}})
 	if err != nil || state.Name().Generation == 0 {
-		return new(inquest), err
+		return new(orphanSearch), err
 	}
-	q := &inquest{state: state, ensembles: state.Cluster.Ensembles, leaders: map[quorum.EnsembleID]*meta.Node{}}
+	q := &orphanSearch{state: state, ensembles: state.Cluster.Ensembles, leaders: map[quorum.EnsembleID]*meta.Node{}}
 	var mu sync.Mutex
 	add := func(n *meta.Node, own ownDoubts) {
 		mu.Lock()
@@ -99,7 +99,7 @@ func (s *Server) inquire(ctx context.Context) (*inquest, error) {
 	return q, nil
 }
 
-func (q *inquest) unresolved() *Unresolved {
+func (q *orphanSearch) unresolved() *Unresolved {
 	u := &Unresolved{Requests: []UnresolvedRequest{}, Unheard: q.ensembles - len(q.leaders)}
 	for _, d := range q.doubts {
 		if len(d.Parts) > 0 {
@@ -116,13 +116,13 @@ func (q *inquest) unresolved() *Unresolved {
 }
 
 func (s *Server) listUnresolved(r *http.Request) (*Unresolved, error) {
-	q, err := s.inquire(r.Context())
+	q, err := s.findOrphans(r.Context())
 	return q.unresolved(), err
 }
 
 // resolve does nothing if no such request is left, since it may be repeated.
 func (s *Server) resolve(ctx context.Context, req resolveRequest) (done struct{}, err error) {
-	q, err := s.inquire(ctx)
+	q, err := s.findOrphans(ctx)
 	if err != nil {
 		return done, err
 	}
@@ -140,8 +140,8 @@ func (s *Server) resolve(ctx context.Context, req resolveRequest) (done struct{}
 	return done, s.deliverVerdict(ctx, q, v)
 }
 
-// deliverVerdict needs an inquest that every ensemble has answered.
-func (s *Server) deliverVerdict(ctx context.Context, q *inquest, v participant.Verdict) error {
+// deliverVerdict needs a search that every ensemble has answered.
+func (s *Server) deliverVerdict(ctx context.Context, q *orphanSearch, v participant.Verdict) error {
 	ctx, cancel := context.WithTimeout(ctx, decideTimeout)
 	defer cancel()
 	home := q.leaders[quorum.EnsembleID(slot.Ensemble(v.Home, q.ensembles))]
@@ -161,7 +161,7 @@ func (s *Server) storeVerdict(ctx context.Context, v participant.Verdict) (done 
 
 // silence fails if there is something to open, and an ensemble has not answered. One that is being founded does not
 // count: it may wait long for a survivor, and stays closed meanwhile. The root refuses by itself while it awaits a census.
-func (q *inquest) silence() error {
+func (q *orphanSearch) silence() error {
 	closed, unheard := false, 0
 	for e := range q.state.Ensembles() {
 		if e.ID != quorum.Root && !e.View.Founding() {
@@ -180,7 +180,7 @@ func (q *inquest) silence() error {
 
 // beforeOpening fails while a request may be unresolved, and deletes the commits and remnants of which no part is left.
 func (s *Server) beforeOpening(ctx context.Context) error {
-	q, err := s.inquire(ctx)
+	q, err := s.findOrphans(ctx)
 	switch u := q.unresolved(); {
 	case len(u.Requests) > 0:
 		return rpc.Refuse("nothing has been opened, because requests across slots have lost their decisions, and their keys wait for your verdict: tutti resolve")

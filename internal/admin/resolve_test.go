@@ -29,7 +29,7 @@ func TestARequestOfAnOlderReleaseIsListedAsUnchecked(t *testing.T) {
 				doubts = append(doubts, participant.DoubtOf(e, &keys, func(int) uint32 { return 0 }))
 			}
 		}
-		q := inquest{doubts: participant.Gather(doubts)}
+		q := orphanSearch{doubts: participant.Gather(doubts)}
 		if listed := q.unresolved().Requests; len(listed) != 1 || listed[0].Unchecked != unchecked {
 			t.Errorf("the note %x is listed as %+v", note, listed)
 		}

@@ -81,11 +81,11 @@ type Server struct {
 	refounding                  sync.Mutex
 	pins                        pins
 	adminsCutter, readersCutter cutter
-	gallery                     gallery
-	chronicler                  chronicler
+	overviews                   overviewCache
+	activity                    activityLog
 	// importEpochs has, for an ensemble, an epoch of this node's in which it has caught up with the root.
 	importEpochs sync.Map
-	// checkup is the last look for an ailment.
+	// checkup is the last answer of examineSelf.
 	checkup   recent.Value[error]
 	userCheck userCheck
 }
@@ -94,7 +94,7 @@ type Server struct {
 func NewServer(cfg Config) *Server {
 	s := &Server{cfg: cfg, gathering: make(chan struct{}, 4)}
 	s.pins = pins{node: s.node.Load, cuts: map[uint64]*keptCut{}}
-	s.chronicler.server = s
+	s.activity.server = s
 	return s
 }
 
@@ -157,7 +157,7 @@ func (s *Server) Handler() http.Handler {
 	handle("GET /{$}", auth.Read, console.Handler())
 	handle("GET /console/", auth.Read, console.Handler())
 	handle("GET "+overviewPath, auth.Read, s.asMember(http.HandlerFunc(s.overview)))
-	handle("GET "+activityPath, auth.Read, s.asMember(&s.chronicler))
+	handle("GET "+activityPath, auth.Read, s.asMember(&s.activity))
 	handle("GET "+ensemblePath, auth.Read, s.asMember(rpc.Get(s.inspect)))
 	if s.cfg.Pprof {
 		handle("GET /debug/pprof/", auth.Admin, http.HandlerFunc(pprof.Index))
@@ -172,7 +172,7 @@ func (s *Server) PeerHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+peerReportPath, rpc.Get(func(*http.Request) (*report, error) { return s.report(), nil }))
 	mux.Handle("GET "+peerIdentityPath, rpc.Get(s.identity))
-	mux.Handle("POST "+peerDiaryPath, rpc.Post(s.chronicler.read))
+	mux.Handle("POST "+peerDiaryPath, rpc.Post(s.activity.read))
 	mux.Handle("POST "+peerFeedsPath, rpc.Post(s.reportFeeds))
 	mux.Handle("POST "+peerWelcomePath, rpc.Post(s.welcome))
 	mux.Handle("POST "+peerReserveStampPath, rpc.Post(s.prepareToFinalize))

@@ -79,7 +79,7 @@ func upgradeOf(state *meta.State, nodes map[quorum.NodeID]*NodeStatus) Upgrade {
 // never does if that has no peers.
 func (s *Server) mayFinalize(ctx context.Context, v compat.Version) error {
 	// Otherwise a copy of a command that has taken effect could be told that nothing has changed.
-	state, err := s.petition(ctx, petition{Command: Command{Verb: catchUp}})
+	state, err := s.askRoot(ctx, rootRequest{Command: Command{Verb: catchUp}})
 	if err != nil || v <= state.Cluster.Required {
 		return err
 	}

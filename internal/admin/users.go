@@ -151,7 +151,7 @@ func (s *Server) users(*http.Request) (*Users, error) {
 
 // latestUsers has all that the root had decided when it was asked.
 func (s *Server) latestUsers(r *http.Request) (*Users, error) {
-	if _, err := s.petition(r.Context(), petition{Command: Command{Verb: catchUp}}); err != nil {
+	if _, err := s.askRoot(r.Context(), rootRequest{Command: Command{Verb: catchUp}}); err != nil {
 		return nil, err
 	}
 	return s.users(r)
@@ -169,7 +169,7 @@ func (s *Server) changeUser(ctx context.Context, c UserChange) (*Users, error) {
 		// Anybody can ask this, and could leave an admin behind for when the cluster has credentials.
 		return nil, rpc.Refuse("this cluster checks no passwords, so a user would protect nothing: docs/security.md says how to give the nodes --credentials")
 	}
-	state, err := s.petition(ctx, petition{User: &c})
+	state, err := s.askRoot(ctx, rootRequest{User: &c})
 	if err != nil {
 		return nil, err
 	}

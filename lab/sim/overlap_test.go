@@ -25,7 +25,7 @@ func (s *story) preferredBy(n *node) (count int) {
 func (s *story) give(cmd root.Command, names string, since meta.Revision) (outcome error) {
 	s.settle()
 	answered := false
-	s.leader(quorum.Root).submit(root.Fence{Nodes: strings.Fields(names), Seen: s.latest.Revision, Since: since}.Around(cmd), func(err error) { outcome, answered = err, true })
+	s.leader(quorum.Root).submit(root.Precondition{Nodes: strings.Fields(names), Seen: s.latest.Revision, Since: since}.Around(cmd), func(err error) { outcome, answered = err, true })
 	s.await("the root has decided", func() bool { return answered })
 	s.settle()
 	return outcome

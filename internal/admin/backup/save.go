@@ -52,7 +52,7 @@ func Save(ctx context.Context, dir string, m *Manifest, now func() time.Time, so
 	}
 	defer manifest.Close()
 	for cuts := 1; ; cuts++ {
-		err = m.saveCut(ctx, dir, now, source, progress)
+		err = m.saveCut(ctx, dir, source, progress)
 		if !errors.Is(err, ErrCutLost) || cuts == mostCuts || ctx.Err() != nil {
 			break
 		}
@@ -75,7 +75,7 @@ func Save(ctx context.Context, dir string, m *Manifest, now func() time.Time, so
 }
 
 // saveCut lists the files that it has written in m, even if it fails.
-func (m *Manifest) saveCut(ctx context.Context, dir string, now func() time.Time, source Source, progress func(left int)) error {
+func (m *Manifest) saveCut(ctx context.Context, dir string, source Source, progress func(left int)) error {
 	cut, err := source(ctx)
 	if err != nil {
 		return err

@@ -83,7 +83,7 @@ type accounts struct {
 	guessing, arriving chan struct{}
 	guessers           guessers
 	refusals           refusals
-	scout              scout
+	probe              revisionProbe
 	askingLate         chan struct{}
 
 	mu    sync.Mutex
@@ -98,7 +98,7 @@ func newAccounts(cfg Config) *accounts {
 	a.askingLate = make(chan struct{}, 1)
 	a.refusals.byKey = make(map[[sha256.Size]byte]refused)
 	a.revoked = make(map[[sha256.Size]byte]meta.Revision)
-	a.scout.place.Store(uint64(rand.Int32())) // or all gateways would ask the same node
+	a.probe.place.Store(uint64(rand.Int32())) // or all gateways would ask the same node
 	if cfg.ClusterTLS == nil {
 		a.anonymous = new(account)
 	}
@@ -315,13 +315,13 @@ func (a *accounts) judge(ctx context.Context, key [sha256.Size]byte, user string
 	switch {
 	case auth.IsBuiltIn(user):
 	case a.firstNamed() == nil:
-		newest = unknownRevision // The scout has had nobody to ask through.
+		newest = unknownRevision // The probe has had nobody to ask through.
 	default:
-		newest = a.scout.look(ctx, cluster)
+		newest = a.probe.look(ctx, cluster)
 	}
-	// This is not the node that the scout has just asked.
-	v := askRights(ctx, cluster, int(a.scout.place.Load()+1), newest)
-	a.scout.note(v.revision)
+	// This is not the node that the probe has just asked.
+	v := askRights(ctx, cluster, int(a.probe.place.Load()+1), newest)
+	a.probe.note(v.revision)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
@@ -332,7 +332,7 @@ func (a *accounts) judge(ctx context.Context, key [sha256.Size]byte, user string
 	case !v.wrong:
 		return v, nil
 	}
-	if a.revoked[key] = v.revision; v.outdated && uint64(v.revision) < a.scout.newest.Load() {
+	if a.revoked[key] = v.revision; v.outdated && uint64(v.revision) < a.probe.newest.Load() {
 		return v, errUsersLag
 	}
 	return v, resp.ErrWrongPass
@@ -361,7 +361,7 @@ func (a *accounts) release(used *account) {
 func (a *accounts) recheck(ctx context.Context) {
 	var newest meta.Revision
 	if cluster := a.firstNamed(); cluster != nil {
-		newest = a.scout.look(ctx, cluster)
+		newest = a.probe.look(ctx, cluster)
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
@@ -379,7 +379,7 @@ func (a *accounts) recheck(ctx context.Context) {
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			known.witness = v.from
-			a.scout.note(v.revision)
+			a.probe.note(v.revision)
 			if v.withdraws(known.grant.Rights) && (!v.outdated || v.revision > known.acceptedAt) && a.known[key] == known {
 				a.revoked[key] = v.revision
 				delete(a.known, key)
@@ -390,7 +390,7 @@ func (a *accounts) recheck(ctx context.Context) {
 	}
 }
 
-// firstNamed returns the client of a named user, or nil. It keeps to one, since the scout connects that to every node.
+// firstNamed returns the client of a named user, or nil. It keeps to one, since the probe connects that to every node.
 func (a *accounts) firstNamed() (cluster *client.Client) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

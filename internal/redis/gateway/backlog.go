@@ -11,31 +11,31 @@ import (
 // All of this is under the mirror's lock.
 
 const (
-	// A sheaf is full at either of these. A packet has no more messages, so a connection need not borrow for one.
-	sheafMessages, sheafBytes = 128, 64 << 10
-	// messageOverhead is what a message's place in a sheaf takes, and runOverhead a run's place in a backlog.
+	// A block is full at either of these. A packet has no more messages, so a connection need not borrow for one.
+	blockMessages, blockBytes = 128, 64 << 10
+	// messageOverhead is what a message's place in a block takes, and runOverhead a run's place in a backlog.
 	messageOverhead, runOverhead = 96, 96
 )
 
-// A sheaf is some messages in a row. All of them stay in memory while any run refers to it.
-type sheaf struct {
+// A block is some messages in a row. All of them stay in memory while any run refers to it.
+type block struct {
 	messages    []resp.Message
 	bytes, runs int
 }
 
 // add returns a run of just the new message. It is told what to charge for the message's pieces.
-func (s *sheaf) add(message resp.Message, piecesBytes int) run {
+func (s *block) add(message resp.Message, piecesBytes int) run {
 	bytes := piecesBytes + len(message.Head) + messageOverhead
 	s.messages, s.bytes = append(s.messages, message), s.bytes+bytes
 	// No message counts for more than half, or the largest write could never be sent.
-	return run{sheaf: s, from: len(s.messages) - 1, to: len(s.messages), lag: min(bytes, maxBehind/2), cost: bytes}
+	return run{block: s, from: len(s.messages) - 1, to: len(s.messages), lag: min(bytes, maxBehind/2), cost: bytes}
 }
 
-func (s *sheaf) isFull() bool { return len(s.messages) >= sheafMessages || s.bytes >= sheafBytes }
+func (s *block) isFull() bool { return len(s.messages) >= blockMessages || s.bytes >= blockBytes }
 
-// A run is a stretch of a sheaf. Its lag counts towards maxBehind, and its cost is its part of the sheaf's bytes.
+// A run is a stretch of a block. Its lag counts towards maxBehind, and its cost is its part of the block's bytes.
 type run struct {
-	sheaf               *sheaf
+	block               *block
 	from, to, lag, cost int
 }
 
@@ -50,12 +50,12 @@ type backlog struct {
 func (b *backlog) add(r run) {
 	b.lag, b.cost = b.lag+r.lag, b.cost+r.cost
 	if len(b.runs) > b.fixed {
-		if last := &b.runs[len(b.runs)-1]; last.sheaf == r.sheaf && last.to == r.from {
+		if last := &b.runs[len(b.runs)-1]; last.block == r.block && last.to == r.from {
 			last.to, last.lag, last.cost = r.to, last.lag+r.lag, last.cost+r.cost
 			return
 		}
 	}
-	r.sheaf.runs++
+	r.block.runs++
 	b.runs = append(b.runs, r)
 }
 
@@ -66,7 +66,7 @@ func (b *backlog) recount() {
 	b.cost = 0
 	for i := range b.runs {
 		r := &b.runs[i]
-		r.cost = partOf(r.sheaf.bytes, r.sheaf.runs)
+		r.cost = partOf(r.block.bytes, r.block.runs)
 		b.cost += r.cost
 	}
 }
@@ -76,11 +76,11 @@ func partOf(bytes, payers int) int { return (bytes + payers - 1) / payers }
 // packet returns the messages of the first few fixed runs, and how many runs those are.
 func (b *backlog) packet() (messages []resp.Message, runs int) {
 	for _, r := range b.runs[:b.fixed] {
-		more := slices.Clip(r.sheaf.messages[r.from:r.to])
+		more := slices.Clip(r.block.messages[r.from:r.to])
 		switch {
 		case runs == 0:
 			messages = more
-		case len(messages)+len(more) <= sheafMessages:
+		case len(messages)+len(more) <= blockMessages:
 			messages = append(messages, more...)
 		default:
 			return messages, runs
@@ -93,7 +93,7 @@ func (b *backlog) packet() (messages []resp.Message, runs int) {
 // drop lets go of the first runs.
 func (b *backlog) drop(runs int) {
 	for _, r := range b.runs[:runs] {
-		r.sheaf.runs--
+		r.block.runs--
 		b.lag, b.cost = b.lag-r.lag, b.cost-r.cost
 	}
 	clear(b.runs[:runs])

@@ -36,7 +36,7 @@ type caller struct {
 	scriptsCostlyUntil atomic.Int64
 
 	connection admission.Connection
-	detours    detours
+	delays     delays
 	// onlyReads is as in Expect.
 	onlyReads bool
 

@@ -11,7 +11,7 @@ import (
 
 // This file gives package admission its clock and its timers. Every command is taken in here, however it then travels.
 
-// holder is a line, a bundle or a rearguard.
+// holder is a line, a bundle or a placeholder.
 type holder interface {
 	// takeTurn is called when a turn has come that did not at once. The time is when the cluster last answered a
 	// command that it has waited for, or zero.

@@ -108,7 +108,7 @@ func Start(cfg Config) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.front = resp.NewServer(resp.Config{Gateway: door{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections, Ledger: ledger})
+	g.front = resp.NewServer(resp.Config{Gateway: frontAdapter{g}, Log: cfg.Log, Version: cfg.Version, MaxConnections: connections, Ledger: ledger})
 	if err := g.front.Sockets.Blind(g.listeners.callers[0].Addr()); err != nil {
 		cfg.Log.Warn("a hang-up that is stuck behind a long pipeline is seen late; allow the gateway AF_NETLINK sockets", "error", err)
 	}
@@ -165,19 +165,19 @@ func (g *Gateway) answerBy(from time.Time) time.Time {
 	return from.Add(answerWithin)
 }
 
-// door is the gateway as package resp sees it.
-type door struct{ *Gateway }
+// frontAdapter is the gateway as package resp sees it.
+type frontAdapter struct{ *Gateway }
 
 // Open implements resp.Gateway.
-func (d door) Open(socket net.Conn, sender *resp.Sender, charged *fair.Account) resp.Upstream {
+func (d frontAdapter) Open(socket net.Conn, sender *resp.Sender, charged *fair.Account) resp.Upstream {
 	return d.newCaller(auth.Source(socket.RemoteAddr().String()), sender, d.accounts.anonymous, charged)
 }
 
 // ChecksPasswords implements resp.Gateway. A cluster has passwords exactly if it has TLS.
-func (d door) ChecksPasswords() bool { return d.cfg.ClusterTLS != nil }
+func (d frontAdapter) ChecksPasswords() bool { return d.cfg.ClusterTLS != nil }
 
 // Address implements resp.Gateway.
-func (d door) Address(socket net.Conn) (host string, port int) {
+func (d frontAdapter) Address(socket net.Conn) (host string, port int) {
 	reached := socket.LocalAddr()
 	if reached.Network() != "tcp" {
 		reached = d.listeners.callers[0].Addr()

@@ -88,8 +88,8 @@ type mirror struct {
 	// joining is the subscribers for which some ensemble's copy is still tooOld, in the order in which they began.
 	// A copy that is new enough for one of them is so for all before it.
 	joining []*subscription
-	// latest is the sheaf that takes the next change, or nil.
-	latest *sheaf
+	// latest is the block that takes the next change, or nil.
+	latest *block
 	// sharing is the subscribers that are being sent a snapshot which refers to the items.
 	sharing map[*subscription]struct{}
 	// bytes is what its subscribers are charged together, for the copy and for all that is on its way there.
@@ -351,7 +351,7 @@ func (m *mirror) publish(ensemble int, message resp.Message, piecesBytes int) {
 		return
 	}
 	if m.latest == nil {
-		m.latest = new(sheaf)
+		m.latest = new(block)
 	}
 	r := m.latest.add(message, piecesBytes)
 	if r.cost = partOf(r.cost, followers); m.latest.isFull() {

@@ -102,12 +102,12 @@ func askRights(ctx context.Context, cluster *client.Client, first int, newest me
 	return best
 }
 
-// scout finds the newest revision of the users, by asking another node each time. So the accounts can each keep to
+// revisionProbe finds the newest revision of the users, by asking another node each time. So the accounts can each keep to
 // one node, and still notice when that has been cut off.
-type scout struct{ place, newest atomic.Uint64 }
+type revisionProbe struct{ place, newest atomic.Uint64 }
 
 // look is given a named user's client. It returns the newest revision that any node has shown.
-func (s *scout) look(ctx context.Context, cluster *client.Client) meta.Revision {
+func (s *revisionProbe) look(ctx context.Context, cluster *client.Client) meta.Revision {
 	ctx, cancel := context.WithTimeout(ctx, 3*askNextAfter)
 	defer cancel()
 	known := s.newest.Load()
@@ -118,7 +118,7 @@ func (s *scout) look(ctx context.Context, cluster *client.Client) meta.Revision 
 }
 
 // note takes in a revision that a node has shown to somebody else.
-func (s *scout) note(revision meta.Revision) {
+func (s *revisionProbe) note(revision meta.Revision) {
 	for known := s.newest.Load(); known < uint64(revision) && !s.newest.CompareAndSwap(known, uint64(revision)); {
 		known = s.newest.Load()
 	}

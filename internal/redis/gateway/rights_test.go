@@ -116,7 +116,7 @@ func TestANewGatewayRefusesWhatOnlyOneNodeKnowsToBeRevoked(t *testing.T) {
 	for place := range uint64(6) {
 		a := newAccounts(first.cfg)
 		t.Cleanup(a.close)
-		a.scout.place.Store(place)
+		a.probe.place.Store(place)
 		if _, err := logIn(a, 0); err == nil || err.Code != wire.WrongPass {
 			t.Errorf("a gateway that begins at node %d gave %v", place, err)
 		}

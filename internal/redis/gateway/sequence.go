@@ -40,27 +40,27 @@ func (c *caller) vacate(p *admission.Place, answered time.Time) {
 	wakes.Run()
 }
 
-// rearguard follows the lines and bundles of a slot that have no places, and holds one for them all. So a caller that sends
+// placeholder follows the lines and bundles of a slot that have no places, and holds one for them all. So a caller that sends
 // nothing across slots pays nothing for the sequence.
-type rearguard struct {
+type placeholder struct {
 	caller *caller
 	turn   turn
 	place  admission.Place
 }
 
-// guardRear comes before a span joins the sequence. It is called with mu held.
-func (c *caller) guardRear(slot int) {
+// placeEarlier comes before a span joins the sequence. It is called with mu held.
+func (c *caller) placeEarlier(slot int) {
 	if c.sequence.Has(slot) || c.order.Last(slot) == nil {
 		return
 	}
-	r := &rearguard{caller: c}
+	r := &placeholder{caller: c}
 	r.turn = turn{Slot: slot, Holder: r}
 	c.order.Join(&r.turn)
 	c.sequence.JoinSlot(&r.place, slot)
 }
 
 // takeTurn implements holder.
-func (r *rearguard) takeTurn(answered time.Time) {
+func (r *placeholder) takeTurn(answered time.Time) {
 	c := r.caller
 	c.mu.Lock()
 	next, wakes := c.order.Leave(&r.turn), c.sequence.Leave(&r.place, c.gateway.pauses.instant(answered))
@@ -70,15 +70,15 @@ func (r *rearguard) takeTurn(answered time.Time) {
 	}
 }
 
-// plea is a span's, about some steps that it wants to send.
-type plea struct {
+// admitRequest is a span's, about some steps that it wants to send.
+type admitRequest struct {
 	outlook basket.Outlook
 	answer  func(yes bool)
 }
 
 // Admit implements client.Usher.
 func (s *span) Admit(o basket.Outlook, answer func(yes bool)) (parks bool) {
-	s.asking = plea{o, answer}
+	s.asking = admitRequest{o, answer}
 	return s.ask(false)
 }
 
@@ -95,7 +95,7 @@ func (s *span) ask(isRepeat bool) (parks bool) {
 		wakes.Run()
 		return verdict == admission.Park
 	}
-	s.asking, s.verdict = plea{}, verdict
+	s.asking, s.verdict = admitRequest{}, verdict
 	if q.answer(verdict == admission.Send); verdict == admission.Send && q.outlook.Intent == basket.Marking {
 		s.HeldUp()
 	}

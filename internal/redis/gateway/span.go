@@ -33,7 +33,7 @@ type span struct {
 	// joined is when it was taken in, answered is as in a line, and started is when the call was.
 	joined, answered, started time.Time
 	// asking has an answer only while the call waits for a verdict. verdict is the last that it has had.
-	asking  plea
+	asking  admitRequest
 	verdict admission.Verdict
 	stages  client.Stages
 }
@@ -49,13 +49,13 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 	s.place.Wake = s.resume
 	c.mu.Lock()
 	for _, slot := range s.slots {
-		c.guardRear(slot)
+		c.placeEarlier(slot)
 	}
 	c.sequence.JoinSpan(&s.place, request)
 	f.Place, f.Ticket = &s.place, c.enter(f.Uses, s.joined, &f.TicketRoom)
 	s.ticket = f.Ticket
 	c.mu.Unlock()
-	c.detours.add(s, s.slots)
+	c.delays.add(s, s.slots)
 	s.start()
 }
 
@@ -145,7 +145,7 @@ func (s *span) ended() {
 	switch refusal := nodeError(err); {
 	case err == nil:
 		s.caller.gateway.spanTimes.observe(s, s.caller.gateway.cfg.Log)
-		s.caller.detours.remove(s)
+		s.caller.delays.remove(s)
 		s.caller.reply(f, wire.Encode(f.RESP3, func(out *wire.Output) { writeSpanned(out, s.call.Reply) }))
 	case errors.Is(err, client.ErrUnknown) && refusal != nil && refusal.Code == wire.Lost:
 		s.fail(refusal) // Sending it again would tell no more.
@@ -160,7 +160,7 @@ func (s *span) ended() {
 		size, _ := strconv.Atoi(refusal.Text)
 		s.room = size + size/8
 		s.recall()
-		s.caller.detours.reserve(f, valueCopies*s.room, s.roomMade)
+		s.caller.delays.reserve(f, valueCopies*s.room, s.roomMade)
 	case lastingError(err) == nil && !errors.Is(err, client.ErrBusy) && s.hasGainedTime():
 		s.recall()
 		s.start()
@@ -190,7 +190,7 @@ func (s *span) fail(err *wire.Error) {
 	if s.isPartlyDown(patience) {
 		answered = time.Now()
 	}
-	c.detours.remove(s)
+	c.delays.remove(s)
 	c.gateway.leave(f.Ticket, s.answered)
 	c.vacate(f.Place, answered)
 	f.Fail(err)

@@ -13,8 +13,8 @@ import (
 // patience is for how long trouble elsewhere may hold up a write that another command waits for. Most failovers are shorter.
 const patience = 400 * time.Millisecond
 
-// detours is what can make a caller's commands wait for anything but their own slot. Its lock is taken after that of the fence.
-type detours struct {
+// delays is what can make a caller's commands wait for anything but their own slot. Its lock is taken after that of the fence.
+type delays struct {
 	mu sync.Mutex
 	// spans has the slots of each that is unanswered.
 	spans map[*span][]int
@@ -23,7 +23,7 @@ type detours struct {
 	crampedAt time.Time
 }
 
-func (d *detours) add(s *span, slots []int) {
+func (d *delays) add(s *span, slots []int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.spans == nil {
@@ -32,7 +32,7 @@ func (d *detours) add(s *span, slots []int) {
 	d.spans[s] = slots
 }
 
-func (d *detours) remove(s *span) {
+func (d *delays) remove(s *span) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if delete(d.spans, s); len(d.spans) == 0 {
@@ -41,7 +41,7 @@ func (d *detours) remove(s *span) {
 }
 
 // reserve is the command's Reserve.
-func (d *detours) reserve(f *resp.Forwarded, size int, done func(waited bool, err *wire.Error)) {
+func (d *delays) reserve(f *resp.Forwarded, size int, done func(waited bool, err *wire.Error)) {
 	d.mu.Lock()
 	if d.cramped++; d.cramped == 1 {
 		d.crampedAt = time.Now()
@@ -68,11 +68,11 @@ func (c *caller) isStuck(write admission.Footprint, age time.Duration, slot int)
 	if isDown != nil && slices.ContainsFunc(write, func(u admission.Use) bool { return isDown(u.Slot()) }) {
 		return true
 	}
-	return age >= patience && c.detours.leadNowhere(isDown)
+	return age >= patience && c.delays.leadNowhere(isDown)
 }
 
 // leadNowhere is given what client.Client.Outage returns.
-func (d *detours) leadNowhere(isDown func(slot int) bool) bool {
+func (d *delays) leadNowhere(isDown func(slot int) bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if isDown != nil {

@@ -82,7 +82,7 @@ func (s *subscription) payFor(bytes int) bool {
 func (s *subscription) wake() { wait.Wake(s.work) }
 
 func (s *subscription) enqueue(message []byte) {
-	s.enqueueRun(new(sheaf).add(resp.Message{Head: message}, 0))
+	s.enqueueRun(new(block).add(resp.Message{Head: message}, 0))
 }
 
 func (s *subscription) enqueueRun(r run) {
@@ -227,7 +227,7 @@ func (s *subscription) sendFixed(send func(messages []resp.Message) bool) bool {
 }
 
 func (s *subscription) makeSnapshots() {
-	batch := new(sheaf)
+	batch := new(block)
 	for made := 0; made < snapshotBatch && len(s.due) > 0 && !s.over; {
 		ensemble := int(s.due[0])
 		s.due = s.due[1:]
@@ -243,7 +243,7 @@ func (s *subscription) makeSnapshots() {
 		}
 		message := m.snapshotMessage(ensemble)
 		if batch.isFull() {
-			batch = new(sheaf)
+			batch = new(block)
 		}
 		s.enqueueRun(batch.add(message, 0))
 		s.stages[ensemble] = following

@@ -127,7 +127,7 @@ func (c *conn) endBatch() {
 		c.budget.Member.CountReads(reads)
 	}
 	if c.answered[monitor.Other] > 0 { // Only those change the session.
-		c.card.update(&c.session)
+		c.profile.update(&c.session)
 	}
 	if took >= monitor.SlowAfter {
 		c.noteSlowBatch(took)

@@ -20,8 +20,8 @@ import (
 
 // This file shows connections to operators, and ends them: CLIENT LIST and CLIENT KILL.
 
-// card is what operators are shown of a connection. Other goroutines may use only the first four fields.
-type card struct {
+// profile is what operators are shown of a connection. Other goroutines may use only the first four fields.
+type profile struct {
 	id     uint64
 	from   string
 	born   time.Time
@@ -32,14 +32,14 @@ type card struct {
 	sampling sampling
 }
 
-func (c *card) init(id uint64, from string) {
+func (c *profile) init(id uint64, from string) {
 	c.id, c.from, c.born = id, from, time.Now()
 	host, _, _ := net.SplitHostPort(from)
 	c.client.Store(&monitor.Client{User: auth.DefaultUser, Address: host})
 }
 
 // update publishes what the session has become.
-func (c *card) update(s *session) *monitor.Client {
+func (c *profile) update(s *session) *monitor.Client {
 	shown := c.client.Load()
 	now := monitor.Client{User: cmp.Or(s.identity.user, auth.DefaultUser), Address: shown.Address, Name: s.name, Library: c.library}
 	if c.relays {
@@ -69,7 +69,7 @@ func serveClient(c *conn, args command.Args) *wire.Error {
 	case wire.Is(args[1], "kill") && len(args) > 2:
 		return killClients(c, args[2:])
 	case wire.Is(args[1], "setinfo") && len(args) == 4 && wire.Is(args[2], "lib-name"):
-		c.card.library = strings.ReplaceAll(monitor.Printable(args[3]), " ", "_")
+		c.profile.library = strings.ReplaceAll(monitor.Printable(args[3]), " ", "_")
 	}
 	return c.session.client(c.out, c.id, c.socket, args)
 }
@@ -77,11 +77,11 @@ func serveClient(c *conn, args command.Args) *wire.Error {
 // clientFields has what connections can be chosen by.
 var clientFields = map[string]func(*conn) string{
 	"id":    func(c *conn) string { return strconv.FormatUint(c.id, 10) },
-	"addr":  func(c *conn) string { return c.card.from },
+	"addr":  func(c *conn) string { return c.profile.from },
 	"laddr": func(c *conn) string { return c.socket.LocalAddr().String() },
-	"ip":    func(c *conn) string { return c.card.client.Load().Address },
-	"user":  func(c *conn) string { return c.card.client.Load().User },
-	"name":  func(c *conn) string { return c.card.client.Load().Name },
+	"ip":    func(c *conn) string { return c.profile.client.Load().Address },
+	"user":  func(c *conn) string { return c.profile.client.Load().User },
+	"name":  func(c *conn) string { return c.profile.client.Load().Name },
 	"type":  func(*conn) string { return "normal" },
 }
 
@@ -90,7 +90,7 @@ func chooseClients(asker *conn, filters command.Args, skipMe bool) ([]*conn, *wi
 	if len(filters)%2 != 0 || len(filters) > 2*(len(clientFields)+1) {
 		return nil, command.ErrSyntax
 	}
-	asker.card.update(&asker.session)
+	asker.profile.update(&asker.session)
 	s := asker.server
 	s.mu.Lock()
 	chosen := slices.Collect(maps.Keys(s.conns))
@@ -123,9 +123,9 @@ func listClients(c *conn, filters command.Args) *wire.Error {
 	for _, other := range chosen {
 		var stats monitor.Stats
 		other.counters.AddTo(&stats)
-		client, age := other.card.client.Load(), time.Since(other.card.born)
+		client, age := other.profile.client.Load(), time.Since(other.profile.born)
 		fmt.Fprintf(&lines, "id=%d addr=%s laddr=%s name=%s age=%d idle=%d flags=N db=0 user=%s lib-name=%s tot-cmds=%d\n",
-			other.id, other.card.from, other.socket.LocalAddr(), client.Name, age/time.Second,
+			other.id, other.profile.from, other.socket.LocalAddr(), client.Name, age/time.Second,
 			min(age, time.Since(other.replies.lastSent()))/time.Second, client.User, client.Library, stats.TotalCommands())
 		if !c.budget.Cover(&c.replyLoan, lines.Cap()) {
 			return budget.ErrNoBuffer
@@ -148,7 +148,7 @@ func killClients(c *conn, filters command.Args) *wire.Error {
 	if err != nil {
 		return err
 	}
-	c.server.Log.Info("an operator ends connections", "caller", c.card.client.Load().User, "from", c.card.from,
+	c.server.Log.Info("an operator ends connections", "caller", c.profile.client.Load().User, "from", c.profile.from,
 		"filters", fmt.Sprintf("%.96q", filters), "connections", len(chosen))
 	for _, other := range chosen {
 		if other == c {

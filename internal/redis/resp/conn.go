@@ -52,7 +52,7 @@ type conn struct {
 	counters    *monitor.Counters
 	sender      Sender
 	outstanding outstanding
-	card
+	profile
 
 	executors
 
@@ -128,7 +128,7 @@ type lasting struct {
 	greeted bool
 	// wantsFrames is set from TUTTI.FRAMES to the end of its batch.
 	wantsFrames bool
-	signs       signs
+	signs       librarySigns
 	// refusedWatch is set by a WATCH. Any later transaction may be that of a caller who has overlooked the error.
 	refusedWatch bool
 }
@@ -138,7 +138,7 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c.inbox = inbox{conn: c, input: make([]byte, 0, idleInput)}
 	c.delays.sent = &c.replies
 	c.address = auth.Source(socket.RemoteAddr().String())
-	c.card.init(id, socket.RemoteAddr().String())
+	c.profile.init(id, socket.RemoteAddr().String())
 	c.budget.Shared = s.resources
 	c.budget.Life, c.budget.End = context.WithCancel(context.Background())
 	c.chargedAs.Address = c.address

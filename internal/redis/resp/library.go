@@ -11,8 +11,8 @@ import (
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// signs are what a connection has shown of the library behind it.
-type signs struct {
+// librarySigns are what a connection has shown of the library behind it.
+type librarySigns struct {
 	// introduced is set by HELLO and CLIENT SETINFO.
 	introduced bool
 	// ioredis is set if CLIENT SETINFO has named that library.
@@ -24,14 +24,14 @@ type signs struct {
 }
 
 // silent reports whether the client has not said what it is. Then it may be phpredis.
-func (l *signs) silent() bool { return !l.introduced }
+func (l *librarySigns) silent() bool { return !l.introduced }
 
-func (l *signs) noteName(name string) {
+func (l *librarySigns) noteName(name string) {
 	l.ioredisCluster = l.ioredisCluster || strings.HasPrefix(name, "ioredis-cluster(")
 }
 
 // noteInfo is told of CLIENT SETINFO. Wrappers add their own name in brackets.
-func (l *signs) noteInfo(attribute, value []byte) {
+func (l *librarySigns) noteInfo(attribute, value []byte) {
 	l.introduced = true
 	if wire.Is(attribute, "lib-name") {
 		l.ioredis = bytes.HasPrefix(value, []byte("ioredis"))

@@ -128,7 +128,7 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 		size, err = c.parseCommands(a, input)
 	}
 	if len(a.requests) > 0 {
-		c.card.sampling.pass(c, a.requests)
+		c.profile.sampling.pass(c, a.requests)
 		c.executor.prepare(a)
 	}
 	return size, err

@@ -14,7 +14,7 @@ import (
 // noteSlowBatch is told of a slow batch. Requests that are answered on the spot are timed only together.
 func (c *conn) noteSlowBatch(took time.Duration) {
 	n := c.answered[monitor.Read] + c.answered[monitor.Write] + c.answered[monitor.Refusal]
-	last := c.card.sampling.last
+	last := c.profile.sampling.last
 	if n == 0 || last == handlers["cas.wait"].Spec || !c.server.slowLog.Admits(time.Since(c.server.started)) {
 		return
 	}
@@ -31,7 +31,7 @@ func serveSlowLog(c *conn, args command.Args) *wire.Error {
 }
 
 func (c *conn) noteSlow(took time.Duration, words []string) {
-	c.server.slowLog.Add(c.card.from, c.card.client.Load().Name, took, words)
+	c.server.slowLog.Add(c.profile.from, c.profile.client.Load().Name, took, words)
 }
 
 // insight is what a server keeps only to show to operators.

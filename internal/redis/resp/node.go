@@ -20,11 +20,11 @@ type local struct {
 	// apart from its own loan.
 	likelyReply int
 	// arrived is a time by which the input in hand had reached this node.
-	arrived mono.Time
-	grouped bool // by TUTTI.GROUP
-	brevity brevity
-	streak  streak
-	warming warming
+	arrived     mono.Time
+	grouped     bool // by TUTTI.GROUP
+	scriptShare scriptShare
+	streak      streak
+	warming     warming
 	reader
 	submitter
 }

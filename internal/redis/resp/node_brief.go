@@ -17,13 +17,13 @@ const (
 	overrunPenalty = 8
 )
 
-// brevity keeps scripts from holding up the other commands of a shared connection. Its times are the ledger's.
-type brevity struct{ saved, closedUntil time.Duration }
+// scriptShare keeps scripts from holding up the other commands of a shared connection. Its times are the ledger's.
+type scriptShare struct{ saved, closedUntil time.Duration }
 
-func (b *brevity) admits(now time.Duration) bool { return now >= b.closedUntil }
+func (b *scriptShare) admits(now time.Duration) bool { return now >= b.closedUntil }
 
 // charge follows a script. A time far beyond one slice is the fault of a busy machine.
-func (b *brevity) charge(began, took time.Duration) {
+func (b *scriptShare) charge(began, took time.Duration) {
 	b.saved = min(b.saved+briefScript, mostSaved) - min(took, mostSaved)
 	if b.saved < 0 {
 		b.closedUntil, b.saved = began+took-overrunPenalty*b.saved, 0

@@ -51,7 +51,7 @@ func TestALongScriptOnASharedConnectionChangesNothing(t *testing.T) {
 
 func TestSlowScriptsGetLittleOfASharedConnection(t *testing.T) {
 	for took, most := range map[time.Duration]float64{briefScript: 1, 7 * briefScript: 0.14} {
-		var b brevity
+		var b scriptShare
 		var now, busy time.Duration
 		for ; now < time.Second; now += time.Microsecond {
 			if b.admits(now) {

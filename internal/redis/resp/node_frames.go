@@ -91,7 +91,7 @@ func (c *conn) parseFrames(a *lookahead, input []byte) (size int, err *wire.Erro
 		}
 		p := a.next()
 		n, malformed := mux.ReadRequest(rest, &p.frame)
-		c.card.relays = c.card.relays || p.frame.Flags&mux.Relayed != 0
+		c.profile.relays = c.profile.relays || p.frame.Flags&mux.Relayed != 0
 		// A chain starts only once it is whole, so that the end of a connection does not part it.
 		if flags := p.frame.Flags; n > 0 && flags&(mux.More|mux.Costly) != 0 && !f.parsedMore && f.refusal == nil {
 			var chain int

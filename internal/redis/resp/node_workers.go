@@ -65,8 +65,8 @@ func (ws *workers) start(t mux.Terms, chain []byte) bool {
 		ws.leave(t, p, w)
 		return false
 	}
-	w.card.id, w.card.from = c.card.id, c.card.from
-	w.card.client.Store(c.card.client.Load())
+	w.profile.id, w.profile.from = c.profile.id, c.profile.from
+	w.profile.client.Store(c.profile.client.Load())
 	w.inbox.conn, w.input, w.delays.sent = w, bytes.Clone(chain), &w.replies
 	w.replies.init(w)
 	w.replies.outlet, w.replies.anyOrder = &c.replies, true

@@ -32,7 +32,7 @@ func (s *sampling) pass(c *conn, requests []parsed) {
 			p.weight, requests = int32(s.weight), requests[s.skip+1:]
 			if p.args != nil {
 				among := pickCall(&s.call, p.args)
-				c.server.Sampler.Add(c.card.update(&c.session), c.card.from, &s.call, s.weight, among)
+				c.server.Sampler.Add(c.profile.update(&c.session), c.profile.from, &s.call, s.weight, among)
 				s.call = command.Call{}
 			}
 		}

@@ -123,7 +123,7 @@ func (l *local) tryScripts(slot int, writes bool, t *transaction) (done bool, er
 	s := newScripted(c, slot, writes, t)
 	s.node = l
 	switch {
-	case c.terms.shared && !l.brevity.admits(s.began), c.terms.waits && !c.frames.isWorker():
+	case c.terms.shared && !l.scriptShare.admits(s.began), c.terms.waits && !c.frames.isWorker():
 		return true, errCostly
 	case len(l.unsent) > 0 || l.heldBack >= mostSubmitted:
 		l.submitUnsent() // Earlier requests take effect first.
@@ -133,7 +133,7 @@ func (l *local) tryScripts(slot int, writes bool, t *transaction) (done bool, er
 	}
 	err = s.serve()
 	if c.terms.shared {
-		l.brevity.charge(s.began, s.meter.Used())
+		l.scriptShare.charge(s.began, s.meter.Used())
 	}
 	return true, err
 }

@@ -16,14 +16,14 @@ var (
 		"So it was not carried out again: check how things stand, and run it again if you still want it")
 )
 
-// A Fence keeps one copy of a command from undoing a later command. A copy can wait for any time in a paused node, or
+// A Precondition keeps one copy of a command from undoing a later command. A copy can wait for any time in a paused node, or
 // behind a cut, while its sender repeats it elsewhere and goes on to others.
 //
 // It goes by revisions. Those of the ensembles' records rise with every election, so two others stand in for them:
 //
-//   - Every fenced command writes the root's record, even if it changes nothing.
+//   - Every command that has one writes the root's record, even if it changes nothing.
 //   - One that changes where peers or leaders are to be also writes the settings.
-type Fence struct {
+type Precondition struct {
 	// Nodes is those that the command names.
 	Nodes []string
 	// Seen is the revision that the sender had when it sent this copy. Zero refuses nothing.
@@ -32,8 +32,8 @@ type Fence struct {
 	Since meta.Revision
 }
 
-// Around returns the fenced command.
-func (f Fence) Around(decide Command) Command {
+// Around returns the command with its precondition.
+func (f Precondition) Around(decide Command) Command {
 	return func(s *meta.State) ([]meta.Record, error) {
 		own := s.Ensemble(quorum.Root)
 		// A name may have passed to another machine.
@@ -59,7 +59,7 @@ func (f Fence) Around(decide Command) Command {
 }
 
 // mayUndo reports whether a repeat would change something that has been written since its first copy was sent.
-func (f Fence) mayUndo(s *meta.State, records []meta.Record) bool {
+func (f Precondition) mayUndo(s *meta.State, records []meta.Record) bool {
 	changes := func(rec meta.Record) bool {
 		settings, ok := rec.(*meta.Cluster)
 		return !ok || *settings != *s.Cluster

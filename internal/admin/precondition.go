@@ -13,7 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
-// This file is the sender's side of root.Fence.
+// This file is the sender's side of root.Precondition.
 
 var errOvertaken = &rpc.Error{Code: http.StatusPreconditionFailed, Message: root.ErrOvertaken.Error()}
 
@@ -22,8 +22,8 @@ func isOvertaken(err error) bool {
 	return ok && refusal.Code == errOvertaken.Code
 }
 
-// isFenced is false of the verbs that name what they apply to, such as a generation or a backup, and that nothing undoes.
-func (v Verb) isFenced() bool {
+// hasPrecondition is false of the verbs that name what they apply to, such as a generation or a backup, and that nothing undoes.
+func (v Verb) hasPrecondition() bool {
 	return !slices.Contains([]Verb{AcceptLoss, ConfirmResumeOff, FinishRestore, catchUp}, v)
 }
 
@@ -47,9 +47,9 @@ func (c *Client) withoutRoot(ctx context.Context, try func() error) error {
 	return fmt.Errorf("%w; but a node that did not answer may have carried the command out first, which `tutti status` will show once that node is back", err)
 }
 
-func (c Command) fence(decide root.Command) root.Command {
-	if !c.Verb.isFenced() {
+func (c Command) withPrecondition(decide root.Command) root.Command {
+	if !c.Verb.hasPrecondition() {
 		return decide
 	}
-	return root.Fence{Nodes: c.names(), Seen: c.Seen, Since: c.Since}.Around(decide)
+	return root.Precondition{Nodes: c.names(), Seen: c.Seen, Since: c.Since}.Around(decide)
 }

@@ -44,8 +44,10 @@ func (t *Table) putAt(p *page, i int, found bool, r record, at tag, difference D
 	}
 	if r.version() != 0 {
 		h, expiry := r.head(), r.timer()
-		t.count(+1, at, r.key(), r[h.valueAt():h.end()], expiry, h.kind())
 		s = t.slotFor(p, at, expiry).movedTo(p.store(r[:h.size()], old, reuse))
+		// The tally is an interface, so a record that it is shown could not be on the caller's stack.
+		stored := p.record(s)
+		t.count(+1, at, stored.key(), stored[h.valueAt():h.end()], expiry, h.kind())
 	}
 	p.replace(i, old, s)
 	t.settle(p, difference, borrowed, reuse)

@@ -24,6 +24,9 @@ type page struct {
 	borrowed bool
 	// private is set if nothing but the page keeps any part of records.
 	private bool
+	// repeats counts the latest changes that have each replaced the newest record, up to hotRepeats. hot is set if records has a hot key's room.
+	repeats uint8
+	hot     bool
 	// digest is that of all the entries. Finer ones are worked out when a repair asks for them.
 	digest Digest
 	// soonest is times before which none of the keys is due. Writes lower it, and Expired raises it.
@@ -148,8 +151,9 @@ func (p *page) store(r record, old slot, reuse bool) (place int) {
 	if reuse && p.private && old.isRecord() && size <= p.record(old).head().size() {
 		place = old.place()
 	} else {
+		p.countRepeat(old)
 		if size > cap(p.records)-len(p.records) {
-			p.compact(size+p.roomForHot(old), reuse)
+			p.makeRoom(size, reuse)
 		}
 		place = len(p.records)
 		p.records = p.records[:place+size]
@@ -159,13 +163,25 @@ func (p *page) store(r record, old slot, reuse bool) (place int) {
 	return place
 }
 
-// roomForHot returns more room for a page that has been filled by replacing its newest record. That is likely to be a hot
-// key, such as a pool, for whose sake all the others would be copied many times a second.
-func (p *page) roomForHot(replaced slot) int {
+// A key that is written hotRepeats times in a row is likely to be a hot one, such as a pool.
+const hotRepeats = 8
+
+func (p *page) countRepeat(replaced slot) {
 	if p.private || !replaced.isRecord() || len(p.record(replaced)) != p.record(replaced).head().size() {
-		return 0
+		p.repeats = 0
+	} else {
+		p.repeats = min(p.repeats+1, hotRepeats)
 	}
-	return int(p.live) / 3
+}
+
+// makeRoom gives more to a page with a hot key, for whose sake all the others would be copied many times a second.
+func (p *page) makeRoom(size int, reuse bool) {
+	hot := p.repeats == hotRepeats
+	if hot {
+		size += int(p.live) / 2
+	}
+	p.compact(size, reuse)
+	p.hot = hot
 }
 
 func (p *page) storeLarge(e *Entry, digest Digest) (place int) {
@@ -192,8 +208,8 @@ func (p *page) tidy(reuse bool) {
 	if p.isCrowded() || p.isSparse() {
 		p.index = newIndex(p.depth, int(p.keys), p.slots)
 	}
-	// New memory has up to half as much again, after the allocator's rounding. A small page's size varies more, so it may keep more.
-	if live := int(p.live); cap(p.records) > min(2*live, live*13/8+2*largeBytes)+largeBytes {
+	// New memory has up to half as much again, after the allocator's rounding. A small page's size varies more, so it may keep more. So may a hot one.
+	if live, has := int(p.live), cap(p.records)-largeBytes; has > 2*live || !p.hot && has > live*13/8+2*largeBytes {
 		p.reallocate(0, reuse)
 	}
 }
@@ -221,7 +237,7 @@ var spareRecords = sync.Pool{New: func() any { return new([]byte) }}
 // reallocate moves the live records to new memory, with room for more.
 func (p *page) reallocate(more int, private bool) {
 	p.records = p.copyRecords(roomFor(int(p.live), more), p.slots)
-	p.borrowed, p.private = false, private
+	p.borrowed, p.private, p.hot = false, private, false
 }
 
 // copyRecords appends those of p's records to which some slots lead, and has the slots lead to the copies.

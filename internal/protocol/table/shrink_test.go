@@ -2,6 +2,7 @@ package table
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 )
 
@@ -16,5 +17,23 @@ func TestAfterDeletesKeysTakeLittleMoreMemoryThanIsCounted(t *testing.T) {
 		if taken, counted := table.Footprint(), table.Needs()+table.Reserved(); taken > counted*5/4 {
 			t.Fatalf("they take %d bytes, and count as %d", taken, counted)
 		}
+	}
+}
+
+func TestAHotKeyHasItsPageCopiedOnlyAFewTimesOver(t *testing.T) {
+	var keys Table
+	for i := range 2000 {
+		keys.Apply(Entry{Key: fmt.Append(nil, "seat", i), Value: make([]byte, 40), Version: 1})
+	}
+	hot := Entry{Key: []byte("pool"), Value: make([]byte, 100), Version: 1}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	const writes = 100_000
+	for range writes {
+		keys.Apply(hot)
+	}
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / writes; each > 350 {
+		t.Errorf("a write of 100 bytes allocates %d", each)
 	}
 }

@@ -42,6 +42,7 @@ var scenarios = []scenario{
 	{"stampede", "other rows' latency while one row is asked for as fast as it will go", tuttiAlone, stampede},
 	{"baskets", "holds on three rows and a pool beside plain ones, quiet and at the peak", []string{"tutti", "tutti-gateway"}, baskets},
 	{"overload", "four times the peak of writes, and the seconds after", tuttiAlone, overload},
+	{"failover", "the outage when a node freezes or is killed at the peak", tuttiAlone, failover},
 	{"expiry", "latency while 900,000 held seats expire within 10 s", tuttiAlone, expiry},
 	{"large", "memory, latency and a restart with 10M keys of 100 bytes", tuttiAlone, large},
 	{"watch", "100 subscribers to a tenth of the hall each, under 60,000 writes a second", tuttiAlone, watchHall},

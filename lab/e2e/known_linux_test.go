@@ -109,8 +109,8 @@ func holdBesideAFlood(t *testing.T, widths []int, requests func(connection int) 
 	return nil
 }
 
-// The node slows the flood by not reading the gateway's connections, so it cannot refuse what has waited too long.
-// The gateway holds back long pipelines, but takes in four writes of every connection.
+// The gateway holds back long pipelines, but takes in four writes of every connection. It sends some just before their time is up.
+// The small writer, for whose sake the node slows the flood, only makes that show sooner.
 func TestKnownA21AFloodThatIsSlowedBehindAGatewayGetsTimeouts(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "1")
 	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: greedEnsembles})

@@ -70,6 +70,9 @@ func (s *majorityStore) run(ctx context.Context, c rueidis.Client, op *onsale.Op
 	return result.outcome, result.err
 }
 
+// HidesTimers is needed because the embedded Store does not pass that method on.
+func (*majorityStore) HidesTimers() {}
+
 // Close must not be called while a write is under way.
 func (s *majorityStore) Close() error {
 	for _, queue := range s.queues {

@@ -89,7 +89,7 @@ func (d *conductor) review(b *batch) {
 		d.mu.Unlock()
 		return
 	}
-	usher, isHold := call.named.usher, !call.keepsPlace
+	sequencer, isHold := call.named.sequencer, !call.keepsPlace
 	if b.now < d.renewAt {
 		d.mu.Unlock()
 	} else {
@@ -102,7 +102,7 @@ func (d *conductor) review(b *batch) {
 			d.client.sweeper.noteCancel()
 		}
 	}
-	if usher != nil && usher.Review() {
+	if sequencer != nil && sequencer.Review() {
 		d.callOff()
 	}
 }
@@ -156,10 +156,10 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 		return
 	}
 	var sender Sender
-	var u Usher
+	var u Sequencer
 	var outlook basket.Outlook
 	if call != nil {
-		if sender, u = call.relay.Sender, call.named.usher; u != nil {
+		if sender, u = call.relay.Sender, call.named.sequencer; u != nil {
 			outlook = d.machine.Outlook()
 		}
 	}

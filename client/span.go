@@ -14,9 +14,9 @@ type Span struct {
 	Group  int
 	Payer  uint32
 	Sender Sender
-	// Usher and Stages may be nil.
-	Usher  Usher
-	Stages *Stages
+	// Sequencer and Stages may be nil.
+	Sequencer Sequencer
+	Stages    *Stages
 }
 
 // Span makes c a call that passes such a command on. Its result is Reply.
@@ -27,7 +27,7 @@ func (c *Call) Span(s Span) {
 	if request.Room = min(s.Room, basket.MaxRoom); s.Sender != nil {
 		request.Caller = s.Sender.Caller()
 	}
-	c.named = &named{request: &request, several: s.Several, usher: s.Usher, stages: s.Stages}
+	c.named = &named{request: &request, several: s.Several, sequencer: s.Sequencer, stages: s.Stages}
 	if s.Stages != nil {
 		s.Stages.counted = 0
 	}

@@ -16,7 +16,7 @@ type stepCall struct {
 	// Step has no Args, which are in the Call.
 	basket.Step
 	Call
-	// nextHeld follows it in a round that waits for an Usher, and admit is its admitted.
+	// nextHeld follows it in a round that waits for a Sequencer, and admit is its admitted.
 	nextHeld *stepCall
 	admit    func(yes bool)
 }

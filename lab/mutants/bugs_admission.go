@@ -15,7 +15,7 @@ var admissionBugs = []mutant{
 	{"fence-sees-loads-everywhere", "a read passes a connection's two writes of its key",
 		[]edit{{"protocol/admission", "w.writes-w.connections > Depth &&", "w.writes-w.connections > 0 &&"}}},
 	{"fence-passes-all-of-a-loaded-key", "a read passes a connection's only write of a key that another is loading",
-		[]edit{{"protocol/admission", "ticket.from) > 1; {", "ticket.from) > 0; {"}}},
+		[]edit{{"protocol/admission", "permit.from) > 1; {", "permit.from) > 0; {"}}},
 	{"fence-sends-what-was-passed", "a stuck write is passed, and sent afterwards",
 		[]edit{{"protocol/admission", "w.stage.Store(uint32(Refused))", "w.stage.Store(uint32(Clear))"}}},
 	{"fence-refuses-what-was-sent", "a write is passed as stuck while it is on its way",

@@ -200,12 +200,12 @@ type coordination struct {
 	failedAt, resumedAt time.Duration
 	// hampered is set once a step has met a faulty link.
 	hampered bool
-	// usher, unless nil, is as in the Go client.
-	usher usher
+	// sequencer, unless nil, is as in the Go client.
+	sequencer sequencer
 }
 
-// usher is a client.Usher that calls nothing off.
-type usher interface {
+// sequencer is a client.Sequencer that calls nothing off.
+type sequencer interface {
 	Admit(o basket.Outlook, answer func(yes bool)) (parks bool)
 	HeldUp()
 	Reopens()
@@ -236,13 +236,13 @@ func (c *caller) coordinate(args command.Args, timeout time.Duration, done func(
 	return c.conduct(request, several, nil, timeout, done)
 }
 
-func (c *caller) conduct(request *basket.Request, several basket.Several, usher usher, timeout time.Duration, done func(any, error)) *coordination {
+func (c *caller) conduct(request *basket.Request, several basket.Several, sequencer sequencer, timeout time.Duration, done func(any, error)) *coordination {
 	w := c.w
 	request.Room, request.Plenty = basket.MaxRoom, &c.plenty
 	request.Ensembles, request.LastLoss = w.ensembles, c.pass.Generation
 	var seed [16]byte
 	binary.BigEndian.PutUint64(seed[8:], w.rand.Uint64())
-	co := &coordination{caller: c, machine: basket.NewCoordinator(request, seed, timeout), several: several, began: w.now, deadline: w.now + timeout, done: done, usher: usher}
+	co := &coordination{caller: c, machine: basket.NewCoordinator(request, seed, timeout), several: several, began: w.now, deadline: w.now + timeout, done: done, sequencer: sequencer}
 	co.proceed(co.machine.Start())
 	w.after(basket.RenewEvery, co.renew)
 	return co
@@ -279,21 +279,21 @@ func (co *coordination) proceed(steps []basket.Step) {
 	default:
 		co.end(co.several.Reply(&result), nil)
 	}
-	if co.usher != nil {
+	if co.sequencer != nil {
 		steps = co.holdBack(steps)
 	}
 	co.takeAll(steps)
 }
 
-// holdBack returns the steps that need not wait for the usher.
+// holdBack returns the steps that need not wait for the sequencer.
 func (co *coordination) holdBack(steps []basket.Step) []basket.Step {
 	o := co.machine.Outlook()
 	held := slices.DeleteFunc(slices.Clone(steps), func(s basket.Step) bool { return !o.Holds(&s) })
 	if o.HeldUp {
-		co.usher.HeldUp()
+		co.sequencer.HeldUp()
 	}
 	if o.Reopens {
-		co.usher.Reopens()
+		co.sequencer.Reopens()
 	}
 	answer := func(yes bool) {
 		if yes {
@@ -305,7 +305,7 @@ func (co *coordination) holdBack(steps []basket.Step) []basket.Step {
 		}
 	}
 	if len(held) > 0 {
-		co.usher.Admit(o, answer)
+		co.sequencer.Admit(o, answer)
 	}
 	return slices.DeleteFunc(slices.Clone(steps), func(s basket.Step) bool { return o.Holds(&s) })
 }

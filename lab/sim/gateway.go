@@ -44,7 +44,7 @@ type piped struct {
 	id     int
 	from   *connection
 	uses   admission.Footprint
-	ticket *admission.Ticket
+	ticket *admission.Permit
 	// request is nil unless it spans slots, and place unless it has joined its connection's sequence.
 	request *basket.Request
 	place   *admission.Place
@@ -70,7 +70,7 @@ type piped struct {
 
 type connection struct {
 	number   uint32
-	order    admission.Order[*convoy]
+	order    admission.Turns[*convoy]
 	sequence admission.Sequence
 	admission.Connection
 	// unread is in its socket.

@@ -197,7 +197,7 @@ func (o *pipedOrder) start() bool {
 	return starts
 }
 
-// Admit implements usher. It is at times late, as a gateway's goroutine may be.
+// Admit implements sequencer. It is at times late, as a gateway's goroutine may be.
 func (o *pipedOrder) Admit(outlook basket.Outlook, answer func(bool)) bool {
 	o.outlook, o.answer = outlook, answer
 	if !o.prompt && o.chance(0.05) {
@@ -208,10 +208,10 @@ func (o *pipedOrder) Admit(outlook basket.Outlook, answer func(bool)) bool {
 	return o.answer != nil
 }
 
-// Reopens implements usher.
+// Reopens implements sequencer.
 func (o *pipedOrder) Reopens() { o.place.Reopen().Run() }
 
-// HeldUp implements usher.
+// HeldUp implements sequencer.
 func (o *pipedOrder) HeldUp() { o.place.Yield().Run() }
 
 func (o *pipedOrder) ask(isRepeat bool) {

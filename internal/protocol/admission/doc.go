@@ -5,6 +5,6 @@
 //   - The fence. A command waits for the earlier writes on which their clients may have given up (Fence).
 //   - Doubt. A write that may have applied ends with its saved reply, or as unknown (Doubt).
 //
-// A command is sent once it has its Turn, its Place may start, and its Ticket is clear. All three wait only for commands
+// A command is sent once it has its Turn, its Place may start, and its Permit is clear. All three wait only for commands
 // that were taken in earlier, so no two wait for each other.
 package admission

@@ -41,7 +41,7 @@ type Fence struct {
 	busy [slot.Count + 1]atomic.Int32
 
 	shards [shardCount]shard
-	// latest is the last ticket's entered.
+	// latest is the last permit's entered.
 	latest atomic.Int64
 
 	// awaited has the sleeps for which Insist works, and some that have ended. It is empty if no Insist is due.
@@ -65,18 +65,18 @@ type Connection struct {
 
 // Arrival is a command that is being taken in.
 type Arrival struct {
-	// Uses must not change until the Ticket has left.
+	// Uses must not change until the Permit has left.
 	Uses Footprint
 	From *Connection
 	Now  mono.Time
 	// OnlyReads is set if no write has come together with it.
 	OnlyReads bool
-	// Room, unless nil, is the memory for its Ticket. It may be used again once that has left.
-	Room *Ticket
+	// Room, unless nil, is the memory for its Permit. It may be used again once that has left.
+	Room *Permit
 }
 
-// Enter takes a command in. Each Ticket that is not nil must Leave.
-func (f *Fence) Enter(a Arrival) *Ticket {
+// Enter takes a command in. Each Permit that is not nil must Leave.
+func (f *Fence) Enter(a Arrival) *Permit {
 	flushing := f.busy[everySlot].Load() > 0
 	writes, busy, shards := false, flushing, shardSet(0)
 	for _, u := range a.Uses {
@@ -101,7 +101,7 @@ func (f *Fence) Enter(a Arrival) *Ticket {
 	f.callRoll(r, a.Now, shards)
 	t := a.Room
 	if t == nil {
-		t = new(Ticket)
+		t = new(Permit)
 	}
 	t.begin(f, a, shards)
 	mayWrite := !a.OnlyReads || writes || a.From.writes.Load() > 0
@@ -152,8 +152,8 @@ func (f *Fence) stamp(now mono.Time) mono.Time {
 	}
 }
 
-// follow has a new ticket wait for the writes in its way. Only one whose client may be writing has any grace.
-func (f *Fence) follow(t *Ticket, a Arrival, hasGrace bool) {
+// follow has a new permit wait for the writes in its way. Only one whose client may be writing has any grace.
+func (f *Fence) follow(t *Permit, a Arrival, hasGrace bool) {
 	for _, u := range a.Uses {
 		if !f.isBusy(u) {
 			continue
@@ -172,7 +172,7 @@ func (f *Fence) follow(t *Ticket, a Arrival, hasGrace bool) {
 }
 
 // take lists a new write under the keys that it names.
-func (f *Fence) take(t *Ticket) {
+func (f *Fence) take(t *Permit) {
 	t.from.writes.Add(1)
 	for _, u := range t.uses {
 		if class := conflicts[u.access].ofKey; class != noClass {
@@ -186,7 +186,7 @@ func (f *Fence) take(t *Ticket) {
 
 // Leave ends the stay of a command, which has applied or never will. The time is when the cluster last answered it,
 // or a command that it waited for. It may be zero.
-func (f *Fence) Leave(t *Ticket, answered mono.Time) (wakes []func()) {
+func (f *Fence) Leave(t *Permit, answered mono.Time) (wakes []func()) {
 	if t == nil {
 		return nil
 	}
@@ -209,7 +209,7 @@ func (f *Fence) Leave(t *Ticket, answered mono.Time) (wakes []func()) {
 }
 
 // Recall makes a write that has Landed count as unsent again. It must come before any wait that has no deadline. The time is as for Leave.
-func (f *Fence) Recall(t *Ticket, answered mono.Time) (wakes []func()) {
+func (f *Fence) Recall(t *Permit, answered mono.Time) (wakes []func()) {
 	if t == nil || !t.launched {
 		return nil
 	}
@@ -219,8 +219,8 @@ func (f *Fence) Recall(t *Ticket, answered mono.Time) (wakes []func()) {
 	return f.remove(t, answered, func(e *entry) bool { return e.list == &e.queue.launched }, nil)
 }
 
-// remove takes some of a ticket's entries out of their queues.
-func (f *Fence) remove(t *Ticket, answered mono.Time, goes func(*entry) bool, wakes []func()) []func() {
+// remove takes some of a permit's entries out of their queues.
+func (f *Fence) remove(t *Permit, answered mono.Time, goes func(*entry) bool, wakes []func()) []func() {
 	t.answered = max(t.answered, answered)
 	var gone *entry
 	for link := &t.entries; *link != nil; {
@@ -253,7 +253,7 @@ func (f *Fence) release(q *queue, wakes []func()) []func() {
 	return wakes
 }
 
-func (c *Connection) forget(t *Ticket) {
+func (c *Connection) forget(t *Permit) {
 	if t.uses != nil {
 		c.writes.Add(-1)
 	}

@@ -20,7 +20,7 @@ func arriving(from *Connection, access Access, key string, after time.Duration) 
 	return a
 }
 
-func (f *Fence) insistFor(t *Ticket, now mono.Time) {
+func (f *Fence) insistFor(t *Permit, now mono.Time) {
 	f.Await(t, math.MaxInt64, func() {})
 	f.Insist(now)
 }
@@ -98,7 +98,7 @@ func TestAReadPassesOnlyTheWritesThatLoadItsKey(t *testing.T) {
 		want      Stage
 	}{{[]int{Depth + 1}, Waiting}, {[]int{Depth + 2}, Clear}, {[]int{Depth, Depth}, Clear}, {[]int{10 * Depth, 1}, Waiting}} {
 		f := new(Fence)
-		var all []*Ticket
+		var all []*Permit
 		for _, length := range test.pipelines {
 			writer := connected()
 			for range length {
@@ -109,8 +109,8 @@ func TestAReadPassesOnlyTheWritesThatLoadItsKey(t *testing.T) {
 		if read.Stage() != test.want {
 			t.Errorf("%+v: the read is at stage %d", test, read.Stage())
 		}
-		for _, ticket := range append(all, read) {
-			f.Leave(ticket, 0)
+		for _, permit := range append(all, read) {
+			f.Leave(permit, 0)
 		}
 		if f.isBusy(arriving(nil, Reads, "k", 0).Uses[0]) {
 			t.Errorf("%+v: something is left in the fence", test)
@@ -138,7 +138,7 @@ func TestAScriptHoldsUpOtherKeysOnlyIfItIsPromptOrItsCallerHasHungUp(t *testing.
 
 func TestACrowdOfWritersIsAskedOnlyForACommandThatHasWaited(t *testing.T) {
 	f := new(Fence)
-	var writes []*Ticket
+	var writes []*Permit
 	for i := range 2 * fewClients {
 		writes = append(writes, f.Enter(arriving(connected(), Sets, fmt.Sprint("{k}", i), 0)))
 	}
@@ -206,8 +206,8 @@ func TestAWideWriteIsWaitedForUnderItsLastKey(t *testing.T) {
 func TestABusyKeysQueueDoesNotGrowWhenItsWritesAreSlow(t *testing.T) {
 	const every, commit = 20 * time.Millisecond, 3 * Grace
 	f := new(Fence)
-	var waiting []*Ticket
-	ending := map[time.Duration][]*Ticket{}
+	var waiting []*Permit
+	ending := map[time.Duration][]*Permit{}
 	for now := time.Duration(0); now < time.Minute; now += every {
 		for _, write := range ending[now] {
 			if took := began.Add(now).Sub(write.entered); took > 4*commit {
@@ -215,7 +215,7 @@ func TestABusyKeysQueueDoesNotGrowWhenItsWritesAreSlow(t *testing.T) {
 			}
 			f.Leave(write, began.Add(now))
 		}
-		waiting = slices.DeleteFunc(append(waiting, f.Enter(arriving(connected(), Sets, "k", now))), func(write *Ticket) bool {
+		waiting = slices.DeleteFunc(append(waiting, f.Enter(arriving(connected(), Sets, "k", now))), func(write *Permit) bool {
 			sent := write.Launch(Prompt)
 			if sent {
 				ending[now+commit] = append(ending[now+commit], write)

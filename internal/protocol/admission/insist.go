@@ -26,13 +26,13 @@ func (r roll) with(q *queue, now mono.Time, most int) roll {
 	before := len(r)
 	q.calledAt = now
 	for e := q.launched.first; e != nil; e = e.next {
-		if e.previous != nil && e.previous.ticket.from == e.ticket.from {
+		if e.previous != nil && e.previous.permit.from == e.permit.from {
 			continue
 		}
 		if len(r)-before == most {
 			return r[:before]
 		}
-		r = append(r, rolled{q, e.ticket.from})
+		r = append(r, rolled{q, e.permit.from})
 	}
 	return r
 }
@@ -60,16 +60,16 @@ func (f *Fence) callRoll(r roll, now mono.Time, locked shardSet) {
 	}
 }
 
-// sleep is what Await has been given. It is zero once that is over, since the ticket's memory may be used again.
+// sleep is what Await has been given. It is zero once that is over, since the permit's memory may be used again.
 type sleep struct {
-	ticket *Ticket
+	permit *Permit
 	until  mono.Time
 	wake   func()
 }
 
-// Await reports whether a ticket is still Waiting. If so, wake is returned by the call that changes that. Unless its connection is
+// Await reports whether a permit is still Waiting. If so, wake is returned by the call that changes that. Unless its connection is
 // in bulk, wake is also returned by the first Insist from the given time on. If first is set, the caller must begin to Insist.
-func (f *Fence) Await(t *Ticket, until mono.Time, wake func()) (waiting, first bool) {
+func (f *Fence) Await(t *Permit, until mono.Time, wake func()) (waiting, first bool) {
 	f.lock(t.shards)
 	defer f.unlock(t.shards)
 	if t.Stage() != Waiting {
@@ -100,18 +100,18 @@ func (f *Fence) Insist(now mono.Time) (wakes []func(), again bool) {
 		wakes = f.clearWay(q, now, moving, wakes)
 	}
 	for _, s := range f.awaited {
-		if t := s.ticket; t != nil && s.until <= now && !t.from.inBulk.Load() {
+		if t := s.permit; t != nil && s.until <= now && !t.from.inBulk.Load() {
 			t.answered, wakes = now, t.endWait(wakes)
 		}
 	}
 	return wakes, again
 }
 
-// inTheWay returns the queues in which awaited tickets wait, and whether there are such tickets.
+// inTheWay returns the queues in which awaited permits wait, and whether there are such permits.
 func (f *Fence) inTheWay(now mono.Time) (queues []*queue, some bool) {
-	f.awaited = slices.DeleteFunc(f.awaited, func(s *sleep) bool { return s.ticket == nil })
+	f.awaited = slices.DeleteFunc(f.awaited, func(s *sleep) bool { return s.permit == nil })
 	for _, s := range f.awaited {
-		for e := s.ticket.entries; e != nil; e = e.sibling {
+		for e := s.permit.entries; e != nil; e = e.sibling {
 			if q := e.queue; e.list != nil && e.list != &q.taken && e.list != &q.launched && q.insistedAt != now {
 				q.insistedAt = now
 				queues = append(queues, q)
@@ -122,7 +122,7 @@ func (f *Fence) inTheWay(now mono.Time) (queues []*queue, some bool) {
 }
 
 type writeInSlot struct {
-	write *Ticket
+	write *Permit
 	slot  uint16
 }
 
@@ -137,7 +137,7 @@ func (f *Fence) clearWay(q *queue, now mono.Time, moving map[writeInSlot]bool, w
 		if wakes = f.release(q, wakes); q.taken.first == nil {
 			return wakes
 		}
-		w := q.taken.first.ticket
+		w := q.taken.first.permit
 		if w.launched || !q.awaits(w) || moving[writeInSlot{w, q.slot}] {
 			return wakes
 		}
@@ -151,6 +151,6 @@ func (f *Fence) clearWay(q *queue, now mono.Time, moving map[writeInSlot]bool, w
 }
 
 // awaits reports whether some command waits for an unsent write.
-func (q *queue) awaits(w *Ticket) bool {
+func (q *queue) awaits(w *Permit) bool {
 	return slices.ContainsFunc(q.waits[:forLaunched], func(l list) bool { return l.last != nil && l.last.at >= w.entered })
 }

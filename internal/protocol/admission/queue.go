@@ -93,7 +93,7 @@ func (q *queue) noteWrite(took time.Duration, answered mono.Time) {
 	q.took = min(max(took, q.took-max(answered.Sub(q.answered), 0)/fading), LongestGrace/2)
 }
 
-func (q *queue) launch(t *Ticket, now mono.Time) {
+func (q *queue) launch(t *Permit, now mono.Time) {
 	if q.launched.first == nil {
 		q.launcher = t.from
 	} else if q.launcher != t.from {
@@ -102,7 +102,7 @@ func (q *queue) launch(t *Ticket, now mono.Time) {
 	q.launched.add(q, t, now)
 }
 
-func (q *queue) follow(t *Ticket, hasGrace bool) {
+func (q *queue) follow(t *Permit, hasGrace bool) {
 	q.passLoad()
 	if q.wait(t, forLaunched, t.entered-1); hasGrace {
 		q.wait(t, forTakenBeforeGrace, t.entered.Add(-max(Grace, 2*q.took)))
@@ -111,7 +111,7 @@ func (q *queue) follow(t *Ticket, hasGrace bool) {
 	}
 }
 
-func (q *queue) wait(t *Ticket, kind waitKind, upTo mono.Time) {
+func (q *queue) wait(t *Permit, kind waitKind, upTo mono.Time) {
 	if !q.awaitedBy(kind).hasAnyUpTo(upTo) {
 		return
 	}
@@ -126,7 +126,7 @@ func (q *queue) wait(t *Ticket, kind waitKind, upTo mono.Time) {
 // passLoad stops listing the first writes as taken, if their connections are loading the key. Otherwise each command on a
 // pool would wait for whole pipelines of takes.
 func (q *queue) passLoad() {
-	for w := &q.writers; w.writes-w.connections > Depth && q.taken.first != nil && w.of(q.taken.first.ticket.from) > 1; {
+	for w := &q.writers; w.writes-w.connections > Depth && q.taken.first != nil && w.of(q.taken.first.permit.from) > 1; {
 		q.taken.first.unlink()
 	}
 }
@@ -140,7 +140,7 @@ func (q *queue) release(wakes []func()) []func() {
 				break
 			}
 			e.unlink()
-			t := e.ticket
+			t := e.permit
 			t.ending.Lock()
 			t.answered = max(t.answered, q.answered)
 			if t.awaited--; t.awaited == 0 && t.clear() {
@@ -156,13 +156,13 @@ type list struct{ first, last *entry }
 
 // entry is a write with its time, or a wait for the writes up to a time.
 type entry struct {
-	ticket *Ticket
+	permit *Permit
 	at     mono.Time
 	queue  *queue
 	// list is nil once the entry has been taken out.
 	list           *list
 	previous, next *entry
-	// sibling is the ticket's next.
+	// sibling is the permit's next.
 	sibling *entry
 	// counted is set if it is one of its queue's writes.
 	counted bool
@@ -170,13 +170,13 @@ type entry struct {
 
 func (l *list) hasAnyUpTo(at mono.Time) bool { return l.first != nil && l.first.at <= at }
 
-// add reports false if the ticket, which is the youngest, is there already.
-func (l *list) add(q *queue, t *Ticket, at mono.Time) bool {
-	if l.last != nil && l.last.ticket == t {
+// add reports false if the permit, which is the youngest, is there already.
+func (l *list) add(q *queue, t *Permit, at mono.Time) bool {
+	if l.last != nil && l.last.permit == t {
 		return false
 	}
 	e := t.newEntry()
-	*e = entry{ticket: t, at: at, queue: q, list: l, previous: l.last, sibling: t.entries}
+	*e = entry{permit: t, at: at, queue: q, list: l, previous: l.last, sibling: t.entries}
 	if l.last == nil {
 		l.first = e
 	} else {

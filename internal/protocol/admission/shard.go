@@ -30,7 +30,7 @@ func shardOf(slot uint16) shardSet { return 1 << (slot % shardCount) }
 
 func (f *Fence) shard(slot uint16) *shard { return &f.shards[slot%shardCount] }
 
-// lock takes the locks in order. All that concerns a ticket is done under those of all its slots.
+// lock takes the locks in order. All that concerns a permit is done under those of all its slots.
 func (f *Fence) lock(set shardSet) {
 	for ; set != 0; set &= set - 1 {
 		f.shards[bits.TrailingZeros32(uint32(set))].mu.Lock()

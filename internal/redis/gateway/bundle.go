@@ -66,7 +66,7 @@ type bundler struct {
 	bundles []*bundle
 	calls   []*client.Call
 	// trial is the room for finding out whether a read must wait at the fence.
-	trial *admission.Ticket
+	trial *admission.Permit
 }
 
 // Bundle implements resp.Upstream.
@@ -76,7 +76,7 @@ func (c *caller) Bundle(read *resp.Pipelined) bool {
 		s.cluster, s.began, s.resp3 = c.account.client.Load(), time.Now(), read.RESP3
 	}
 	if s.trial == nil {
-		s.trial = new(admission.Ticket)
+		s.trial = new(admission.Permit)
 	}
 	if s.cluster == nil || read.RESP3 != s.resp3 {
 		return false

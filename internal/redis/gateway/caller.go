@@ -41,7 +41,7 @@ type caller struct {
 	onlyReads bool
 
 	mu       sync.Mutex
-	order    admission.Order[holder]
+	order    admission.Turns[holder]
 	sequence admission.Sequence
 }
 
@@ -67,7 +67,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 
 	c.mu.Lock()
 	for _, f := range commands {
-		f.Ticket = c.enter(f.Uses, now, &f.TicketRoom)
+		f.Permit = c.enter(f.Uses, now, &f.PermitRoom)
 		c.lineUp(f)
 	}
 	for _, l := range c.opened {
@@ -78,7 +78,7 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	// All start together, so that they share packets.
 	c.bundler.start(now)
 	for _, l := range c.opened {
-		if cluster != nil && l.waiting[0].Ticket.Stage() == admission.Clear && l.prepare(now) {
+		if cluster != nil && l.waiting[0].Permit.Stage() == admission.Clear && l.prepare(now) {
 			c.calls = append(c.calls, &l.call)
 		} else {
 			l.advance()

@@ -80,7 +80,7 @@ func notApplied(obstacle error) *wire.Error {
 func failureOf(err error) *wire.Error { return cmp.Or(lastingError(err), notApplied(err)) }
 
 // neverSent is notApplied for a command that the fence may have stopped.
-func neverSent(t *admission.Ticket, obstacle error) *wire.Error {
+func neverSent(t *admission.Permit, obstacle error) *wire.Error {
 	if t.Stage() == admission.Refused {
 		return errStuck
 	}

@@ -41,7 +41,7 @@ func (c *caller) hungUpBy(by mono.Time) bool {
 }
 
 // enter takes in a command.
-func (c *caller) enter(uses admission.Footprint, now time.Time, room *admission.Ticket) *admission.Ticket {
+func (c *caller) enter(uses admission.Footprint, now time.Time, room *admission.Permit) *admission.Permit {
 	g := c.gateway
 	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), OnlyReads: c.onlyReads, Room: room})
 }
@@ -50,15 +50,15 @@ func (c *caller) enter(uses admission.Footprint, now time.Time, room *admission.
 func (g *Gateway) recall(commands ...*resp.Forwarded) {
 	now := g.pauses.instant(time.Now())
 	for _, f := range commands {
-		wakeAll(g.fence.Recall(f.Ticket, now))
+		wakeAll(g.fence.Recall(f.Permit, now))
 	}
 }
 
 // reply or fail must end each command that has entered.
 func (c *caller) reply(f *resp.Forwarded, reply []byte) {
-	if f.Ticket != nil || f.Place != nil {
+	if f.Permit != nil || f.Place != nil {
 		now := time.Now()
-		c.gateway.leave(f.Ticket, now)
+		c.gateway.leave(f.Permit, now)
 		c.vacate(f.Place, now)
 	}
 	f.Reply(reply)
@@ -66,12 +66,12 @@ func (c *caller) reply(f *resp.Forwarded, reply []byte) {
 
 // fail is told when the cluster last answered a command that f has waited for, which may be zero.
 func (c *caller) fail(f *resp.Forwarded, answered time.Time, err *wire.Error) {
-	c.gateway.leave(f.Ticket, answered)
+	c.gateway.leave(f.Permit, answered)
 	c.vacate(f.Place, answered)
 	f.Fail(err)
 }
 
-func (g *Gateway) leave(t *admission.Ticket, answered time.Time) {
+func (g *Gateway) leave(t *admission.Permit, answered time.Time) {
 	wakeAll(g.fence.Leave(t, g.pauses.instant(answered)))
 }
 
@@ -81,8 +81,8 @@ func wakeAll(wakes []func()) {
 	}
 }
 
-// awaitFence calls then once the ticket has stopped waiting, or has failed to by the deadline. Its time is as for takeTurn.
-func (g *Gateway) awaitFence(t *admission.Ticket, deadline time.Time, then func(answered time.Time)) {
+// awaitFence calls then once the permit has stopped waiting, or has failed to by the deadline. Its time is as for takeTurn.
+func (g *Gateway) awaitFence(t *admission.Permit, deadline time.Time, then func(answered time.Time)) {
 	wake := func() { then(g.pauses.timeOf(t.Answered())) }
 	switch waiting, first := g.fence.Await(t, g.pauses.instant(deadline), wake); {
 	case !waiting:
@@ -104,8 +104,8 @@ func (g *Gateway) insist() {
 	wakeAll(wakes)
 }
 
-// awaitTicket is for a command that has its connection to itself. It reports whether the way was clear by the deadline.
-func (g *Gateway) awaitTicket(t *admission.Ticket, deadline time.Time) bool {
+// awaitPermit is for a command that has its connection to itself. It reports whether the way was clear by the deadline.
+func (g *Gateway) awaitPermit(t *admission.Permit, deadline time.Time) bool {
 	if t.Stage() == admission.Waiting {
 		woken := make(chan struct{})
 		g.awaitFence(t, deadline, func(time.Time) { close(woken) })
@@ -117,14 +117,14 @@ func (g *Gateway) awaitTicket(t *admission.Ticket, deadline time.Time) bool {
 	return t.Stage() == admission.Clear
 }
 
-func (c *caller) enterRead(uses admission.Footprint) *admission.Ticket {
+func (c *caller) enterRead(uses admission.Footprint) *admission.Permit {
 	g := c.gateway
 	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(time.Now()), OnlyReads: true})
 }
 
-// passFence is awaitTicket for a read.
+// passFence is awaitPermit for a read.
 func (c *caller) passFence(uses admission.Footprint, deadline time.Time) bool {
 	t := c.enterRead(uses)
 	defer c.gateway.leave(t, time.Time{})
-	return c.gateway.awaitTicket(t, deadline)
+	return c.gateway.awaitPermit(t, deadline)
 }

@@ -330,7 +330,7 @@ func (c *testCaller) insist(read, want string) {
 }
 
 // takeInWrite stands for a write of another caller, who is not stuck.
-func (g *Gateway) takeInWrite(key string) *admission.Ticket {
+func (g *Gateway) takeInWrite(key string) *admission.Permit {
 	var uses admission.Footprint
 	uses.Add(admission.Sets, []byte(key))
 	writer := &caller{gateway: g, connection: admission.Connection{HungUp: func(mono.Time) bool { return false }}}
@@ -433,7 +433,7 @@ func TestAReadDoesNotWaitForTheRestOfACostlyRunToBeSentAgain(t *testing.T) {
 	reader := &caller{gateway: g}
 	read := reader.enterRead(uses)
 	defer g.leave(read, time.Time{})
-	if g.awaitTicket(read, time.Now().Add(4*soonestInsist)) {
+	if g.awaitPermit(read, time.Now().Add(4*soonestInsist)) {
 		t.Error("the read has passed a write that is under way")
 	}
 	for range early {
@@ -442,7 +442,7 @@ func TestAReadDoesNotWaitForTheRestOfACostlyRunToBeSentAgain(t *testing.T) {
 	}
 	next.Finish(kv.Late, 0)
 	again := <-n.held
-	if !g.awaitTicket(read, time.Now().Add(answerWithin/2)) {
+	if !g.awaitPermit(read, time.Now().Add(answerWithin/2)) {
 		t.Error("the read waits for a write that was sent again after it came")
 	}
 	if reader.passFence(uses, time.Now().Add(4*soonestInsist)) {

@@ -149,8 +149,8 @@ func (l *line) advance() {
 			continue
 		case cluster == nil:
 			time.AfterFunc(l.retryPause(now), l.advance)
-		case l.waiting[0].Ticket.Stage() == admission.Waiting:
-			l.caller.gateway.awaitFence(l.waiting[0].Ticket, l.deadline(l.waiting[0]), l.takeTurn)
+		case l.waiting[0].Permit.Stage() == admission.Waiting:
+			l.caller.gateway.awaitFence(l.waiting[0].Permit, l.deadline(l.waiting[0]), l.takeTurn)
 		case !l.prepare(now):
 			continue
 		default:
@@ -193,10 +193,10 @@ func (c *caller) isCostly(f *resp.Forwarded, now time.Time) bool {
 func (l *line) failHopeless(now time.Time) bool {
 	failed := 0
 	for _, f := range l.waiting {
-		if now.Before(l.deadline(f)) && f.Ticket.Stage() != admission.Refused {
+		if now.Before(l.deadline(f)) && f.Permit.Stage() != admission.Refused {
 			break
 		}
-		l.fail(f, neverSent(f.Ticket, l.obstacle))
+		l.fail(f, neverSent(f.Permit, l.obstacle))
 		failed++
 	}
 	l.dropFirst(failed)
@@ -269,7 +269,7 @@ func (l *line) launchRun() (length, writes int) {
 		pace = admission.Slow
 	}
 	for _, f := range nextRun(l.waiting) {
-		if !l.caller.mayStart(f.Place) || !f.Ticket.Launch(pace) {
+		if !l.caller.mayStart(f.Place) || !f.Permit.Launch(pace) {
 			break
 		}
 		length++
@@ -294,7 +294,7 @@ func (l *line) Prefetch() {
 // ended acts on the result of a run.
 func (l *line) ended() {
 	for _, f := range l.waiting[:l.length] {
-		f.Ticket.Land()
+		f.Permit.Land()
 	}
 	switch err := l.call.Err; {
 	case err == nil:

@@ -76,7 +76,7 @@ type admitRequest struct {
 	answer  func(yes bool)
 }
 
-// Admit implements client.Usher.
+// Admit implements client.Sequencer.
 func (s *span) Admit(o basket.Outlook, answer func(yes bool)) (parks bool) {
 	s.asking = admitRequest{o, answer}
 	return s.ask(false)
@@ -103,7 +103,7 @@ func (s *span) ask(isRepeat bool) (parks bool) {
 	return false
 }
 
-// Reopens implements client.Usher.
+// Reopens implements client.Sequencer.
 func (s *span) Reopens() {
 	s.caller.mu.Lock()
 	wakes := s.place.Reopen()
@@ -111,7 +111,7 @@ func (s *span) Reopens() {
 	wakes.Run()
 }
 
-// HeldUp implements client.Usher.
+// HeldUp implements client.Sequencer.
 func (s *span) HeldUp() {
 	s.caller.mu.Lock()
 	wakes := s.place.Yield()

@@ -21,8 +21,8 @@ type span struct {
 	// account is the caller's, which may change as soon as the command has been answered.
 	account *account
 	command *resp.Forwarded
-	// ticket is the command's.
-	ticket  *admission.Ticket
+	// permit is the command's.
+	permit  *admission.Permit
 	request *basket.Request
 	several basket.Several
 	slots   []int
@@ -52,8 +52,8 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 		c.placeEarlier(slot)
 	}
 	c.sequence.JoinSpan(&s.place, request)
-	f.Place, f.Ticket = &s.place, c.enter(f.Uses, s.joined, &f.TicketRoom)
-	s.ticket = f.Ticket
+	f.Place, f.Permit = &s.place, c.enter(f.Uses, s.joined, &f.PermitRoom)
+	s.permit = f.Permit
 	c.mu.Unlock()
 	c.delays.add(s, s.slots)
 	s.start()
@@ -90,29 +90,29 @@ func (s *span) start() {
 		s.fail(errHungUp)
 	case s.call.Timeout <= 0 && cluster == nil:
 		s.fail(notApplied(c.account.lastTrouble()))
-	case s.call.Timeout <= 0, f.Ticket.Stage() == admission.Refused:
-		s.fail(neverSent(f.Ticket, nil))
+	case s.call.Timeout <= 0, f.Permit.Stage() == admission.Refused:
+		s.fail(neverSent(f.Permit, nil))
 	case cluster == nil:
 		s.HeldUp()
 		time.AfterFunc(retryAfter, s.start)
-	case f.Ticket.Stage() == admission.Waiting:
+	case f.Permit.Stage() == admission.Waiting:
 		s.HeldUp()
-		c.gateway.awaitFence(f.Ticket, deadline, s.startAfter)
+		c.gateway.awaitFence(f.Permit, deadline, s.startAfter)
 	default:
-		s.call.Span(client.Span{Request: *s.request, Several: s.several, Room: s.room, Sender: s, Usher: s, Stages: &s.stages,
+		s.call.Span(client.Span{Request: *s.request, Several: s.several, Room: s.room, Sender: s, Sequencer: s, Stages: &s.stages,
 			Payer: c.payer, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
 		cluster.Start(&s.call)
 	}
 }
 
-// Review implements client.Usher. It keeps a slow span from holding up its caller's later ones. They may mark before it. And if it needs
+// Review implements client.Sequencer. It keeps a slow span from holding up its caller's later ones. They may mark before it. And if it needs
 // a slot which is down, it is called off once it keeps them from a sound one. A shorter outage than one command's time may be a
 // failover, which it must wait out.
 func (s *span) Review() (callsOff bool) {
 	s.HeldUp()
 	s.caller.mu.Lock()
 	defer s.caller.mu.Unlock()
-	return s.ticket.Stage() != admission.Launched && s.place.IsAwaited() && s.isPartlyDown(answerWithin)
+	return s.permit.Stage() != admission.Launched && s.place.IsAwaited() && s.isPartlyDown(answerWithin)
 }
 
 // isPartlyDown reports whether some of its slots have been down for so long, and others have not.
@@ -127,7 +127,7 @@ func (s *span) isPartlyDown(downFor time.Duration) bool {
 
 // Waiting implements client.Sender.
 func (s *span) Waiting(time.Time) bool {
-	return s.command.Ticket.Launch(admission.Slow) && s.hindrance(time.Now()) == nil
+	return s.command.Permit.Launch(admission.Slow) && s.hindrance(time.Now()) == nil
 }
 
 func (s *span) hindrance(now time.Time) *wire.Error {
@@ -165,7 +165,7 @@ func (s *span) ended() {
 		s.recall()
 		s.start()
 	default:
-		s.fail(cmp.Or(lastingError(err), s.hindrance(time.Now()), neverSent(f.Ticket, err)))
+		s.fail(cmp.Or(lastingError(err), s.hindrance(time.Now()), neverSent(f.Permit, err)))
 	}
 }
 
@@ -180,7 +180,7 @@ func (s *span) hasGainedTime() bool {
 
 // recall is for a call that has had no effect, and is to be made again.
 func (s *span) recall() {
-	s.command.Ticket.Land()
+	s.command.Permit.Land()
 	s.caller.gateway.recall(s.command)
 }
 
@@ -191,7 +191,7 @@ func (s *span) fail(err *wire.Error) {
 		answered = time.Now()
 	}
 	c.delays.remove(s)
-	c.gateway.leave(f.Ticket, s.answered)
+	c.gateway.leave(f.Permit, s.answered)
 	c.vacate(f.Place, answered)
 	f.Fail(err)
 }

@@ -154,9 +154,9 @@ func (c *caller) Flush(arrived time.Time) *wire.Error {
 		}
 		var uses admission.Footprint
 		uses.AddEverything()
-		f := &resp.Forwarded{Received: arrived, Ticket: c.enter(uses, time.Now(), nil)}
-		defer func() { g.leave(f.Ticket, time.Now()) }()
-		if !g.awaitTicket(f.Ticket, cluster.deadline) || !f.Ticket.Launch(admission.Slow) {
+		f := &resp.Forwarded{Received: arrived, Permit: c.enter(uses, time.Now(), nil)}
+		defer func() { g.leave(f.Permit, time.Now()) }()
+		if !g.awaitPermit(f.Permit, cluster.deadline) || !f.Permit.Launch(admission.Slow) {
 			return errFenced
 		}
 		now := time.Now()

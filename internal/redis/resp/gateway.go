@@ -96,9 +96,9 @@ type Forwarded struct {
 	// Received is when the command was read from its socket, or would have been without pacing. Arrived is later if it then had to wait
 	// for room, or for the answer to a command such as DBSIZE.
 	Received, Arrived time.Time
-	// Uses is all that it may read and write. Ticket and Place are the Upstream's.
+	// Uses is all that it may read and write. Permit and Place are the Upstream's.
 	Uses   admission.Footprint
-	Ticket *admission.Ticket
+	Permit *admission.Permit
 	Place  *admission.Place
 
 	// args counts those in Encoded.
@@ -117,8 +117,8 @@ type Forwarded struct {
 	usualEncoding [usualBytes]byte
 	usualReply    [usualBytes]byte
 	usualUses     [2]admission.Use
-	// TicketRoom is for the Upstream's Ticket.
-	TicketRoom admission.Ticket
+	// PermitRoom is for the Upstream's Permit.
+	PermitRoom admission.Permit
 }
 
 // usualBytes is room for most commands, and for most replies.
@@ -141,7 +141,7 @@ func newForwarded() *Forwarded {
 }
 
 func (f *Forwarded) recycle() {
-	f.Encoded, f.Ticket = nil, nil
+	f.Encoded, f.Permit = nil, nil
 	f.reserved, f.coordination = 0, 0
 	f.Doubt = admission.RetryState{}
 	spareForwarded.Put(f)

@@ -6,8 +6,8 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 )
 
-// Usher keeps a Span in order with the others of its caller.
-type Usher interface {
+// Sequencer keeps a Span in order with the others of its caller.
+type Sequencer interface {
 	// Admit is asked before each round of steps that write. It calls answer once, at any time and on any goroutine, and reports
 	// whether that may take long. If the answer is no, the call ends with ErrNotApplied.
 	Admit(o basket.Outlook, answer func(yes bool)) (parks bool)
@@ -20,11 +20,11 @@ type Usher interface {
 	Review() (callsOff bool)
 }
 
-// reviewSpansEvery is how often an Usher is asked that.
+// reviewSpansEvery is how often a Sequencer is asked that.
 const reviewSpansEvery = 20 * time.Millisecond
 
 // inform comes before the steps of an Outlook start, since their replies may bring the next.
-func inform(u Usher, o *basket.Outlook) {
+func inform(u Sequencer, o *basket.Outlook) {
 	if o.HeldUp {
 		u.HeldUp()
 	}

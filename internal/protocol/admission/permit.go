@@ -7,8 +7,8 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 )
 
-// Ticket is a command's stay in a Fence. The nil Ticket is that of a read which has passed at once.
-type Ticket struct {
+// Permit is a command's stay in a Fence. The nil Permit is that of a read which has passed at once.
+type Permit struct {
 	fence  *Fence
 	shards shardSet
 	stage  atomic.Uint32
@@ -33,13 +33,13 @@ type Ticket struct {
 	room  [3]entry
 }
 
-func (t *Ticket) begin(f *Fence, a Arrival, shards shardSet) {
+func (t *Permit) begin(f *Fence, a Arrival, shards shardSet) {
 	t.fence, t.shards, t.from, t.entered = f, shards, a.From, f.stamp(a.Now)
 	t.launched, t.answered, t.awaited, t.entries, t.uses, t.spare = false, 0, 0, nil, nil, t.room[:]
 	t.stage.Store(uint32(Waiting))
 }
 
-func (t *Ticket) newEntry() *entry {
+func (t *Permit) newEntry() *entry {
 	if len(t.spare) == 0 {
 		t.spare = make([]entry, max(2*len(t.uses), 1))
 	}
@@ -48,7 +48,7 @@ func (t *Ticket) newEntry() *entry {
 	return e
 }
 
-// Stage is how far a Ticket has got.
+// Stage is how far a Permit has got.
 type Stage uint32
 
 const (
@@ -73,31 +73,31 @@ const (
 	Slow
 )
 
-// Stage returns the ticket's.
-func (t *Ticket) Stage() Stage {
+// Stage returns the permit's.
+func (t *Permit) Stage() Stage {
 	if t == nil {
 		return Clear
 	}
 	return Stage(t.stage.Load())
 }
 
-func (t *Ticket) move(from, to Stage) bool { return t.stage.CompareAndSwap(uint32(from), uint32(to)) }
+func (t *Permit) move(from, to Stage) bool { return t.stage.CompareAndSwap(uint32(from), uint32(to)) }
 
-func (t *Ticket) clear() bool {
+func (t *Permit) clear() bool {
 	t.cleared = max(mono.Time(t.fence.latest.Load()), t.answered)
 	return t.move(Waiting, Clear)
 }
 
-func (t *Ticket) endWait(wakes []func()) []func() {
+func (t *Permit) endWait(wakes []func()) []func() {
 	if s := t.sleep; s != nil {
 		wakes, *s, t.sleep = append(wakes, s.wake), sleep{}, nil
 	}
 	return wakes
 }
 
-// Answered is for a ticket whose wait has ended, and returns from when the command's time starts afresh. That is zero
+// Answered is for a permit whose wait has ended, and returns from when the command's time starts afresh. That is zero
 // unless its connection is in bulk, and then the latest time with which a write in its way left.
-func (t *Ticket) Answered() mono.Time {
+func (t *Permit) Answered() mono.Time {
 	t.fence.lock(t.shards)
 	defer t.fence.unlock(t.shards)
 	if t.from == nil || !t.from.inBulk.Load() {
@@ -108,7 +108,7 @@ func (t *Ticket) Answered() mono.Time {
 
 // Launch must come before whatever could make a write apply, and before the last look for its client's hang-up.
 // It reports whether the write may be sent.
-func (t *Ticket) Launch(pace Pace) bool {
+func (t *Permit) Launch(pace Pace) bool {
 	if t == nil || t.uses == nil {
 		return t.Stage() == Clear
 	}
@@ -135,7 +135,7 @@ func (t *Ticket) Launch(pace Pace) bool {
 }
 
 // Land allows another Launch, once what was sent has applied or never will. Others go on waiting for the write.
-func (t *Ticket) Land() {
+func (t *Permit) Land() {
 	if t != nil {
 		t.move(Launched, Clear)
 	}

@@ -1,7 +1,7 @@
 package admission
 
 // Turn is a place among one connection's commands of one slot. Its holder has some that follow each other, which it
-// sends in runs. It must not move while it is in an Order.
+// sends in runs. It must not move while it is in a Turns.
 type Turn[Holder any] struct {
 	Slot   int
 	Holder Holder
@@ -9,12 +9,12 @@ type Turn[Holder any] struct {
 	behind, chain *Turn[Holder]
 }
 
-// Order has the turns of one connection. It goes by slots, since that costs least, and a run needs only one commit.
+// Turns has the turns of one connection. It goes by slots, since that costs least, and a run needs only one commit.
 // Its calls must not overlap.
 //
 // Nearly every command adds a turn and takes it out again, which costs several times as much in a map. A client that
 // chooses its slots to collide lengthens only its own chains, to 128 at most.
-type Order[Holder any] struct {
+type Turns[Holder any] struct {
 	// The number of chains is a power of two, and no less than slots.
 	chains []*Turn[Holder]
 	slots  int
@@ -23,10 +23,10 @@ type Order[Holder any] struct {
 }
 
 // Last returns the last turn of a slot, or nil. Only that one may take on further commands.
-func (o *Order[Holder]) Last(slot int) *Turn[Holder] { return *o.find(slot) }
+func (o *Turns[Holder]) Last(slot int) *Turn[Holder] { return *o.find(slot) }
 
 // Join makes a turn the last of its slot, and reports whether it is also the first, and so has come.
-func (o *Order[Holder]) Join(t *Turn[Holder]) (come bool) {
+func (o *Turns[Holder]) Join(t *Turn[Holder]) (come bool) {
 	link := o.find(t.Slot)
 	if last := *link; last != nil {
 		*link, last.behind = t, t
@@ -41,7 +41,7 @@ func (o *Order[Holder]) Join(t *Turn[Holder]) (come bool) {
 }
 
 // Leave ends a turn that has come, and returns the one that comes now, or nil.
-func (o *Order[Holder]) Leave(t *Turn[Holder]) (next *Turn[Holder]) {
+func (o *Turns[Holder]) Leave(t *Turn[Holder]) (next *Turn[Holder]) {
 	const keptChains = 256
 	if next, t.behind = t.behind, nil; next != nil {
 		return next
@@ -54,7 +54,7 @@ func (o *Order[Holder]) Leave(t *Turn[Holder]) (next *Turn[Holder]) {
 }
 
 // Pass gives the place of a turn that has come to a new one of its slot.
-func (o *Order[Holder]) Pass(t, to *Turn[Holder]) {
+func (o *Turns[Holder]) Pass(t, to *Turn[Holder]) {
 	if t.behind == nil {
 		*o.find(t.Slot) = to
 	}
@@ -62,7 +62,7 @@ func (o *Order[Holder]) Pass(t, to *Turn[Holder]) {
 }
 
 // find returns the link that points at the slot's last turn, or else the nil at the end of its chain.
-func (o *Order[Holder]) find(slot int) **Turn[Holder] {
+func (o *Turns[Holder]) find(slot int) **Turn[Holder] {
 	if o.chains == nil {
 		o.chains = o.few[:]
 	}
@@ -73,7 +73,7 @@ func (o *Order[Holder]) find(slot int) **Turn[Holder] {
 	return link
 }
 
-func (o *Order[Holder]) grow() {
+func (o *Turns[Holder]) grow() {
 	old := o.chains
 	o.chains = make([]*Turn[Holder], 4*len(old))
 	for _, t := range old {

@@ -50,7 +50,7 @@ func TestAfterARestoreAGroupGetsTheBackupsEntriesAndThenAnError(t *testing.T) {
 	f.ack(f.read("c", ">", 100)...)
 	pending := f.read("c", ">", 50)
 	backup := filepath.Join(dir, "first")
-	if out := f.tutti("backup " + backup); !strings.Contains(out, "99 keys") || !strings.Contains(out, "1 feed") {
+	if out := f.tutti("backup " + backup); !strings.Contains(out, "99 keys") || !strings.Contains(out, "the feeds") {
 		t.Errorf("the backup says %s", out)
 	}
 	want := map[string]string{}

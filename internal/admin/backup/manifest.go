@@ -39,7 +39,6 @@ type Manifest struct {
 	// Settings is nil in format 1.
 	Settings *Settings `json:"settings,omitempty"`
 	Users    []User    `json:"users,omitempty"`
-	Feeds    []Feed    `json:"feeds,omitempty"`
 	// Every ensemble was captured at one instant, which is Started, by the cluster's clocks. In format 1,
 	// each was captured at an instant of its own, from Started to Finished.
 	Started  time.Time `json:"started"`
@@ -50,14 +49,6 @@ type Manifest struct {
 	Files []File `json:"files"`
 	// SHA256 covers the rest of the manifest.
 	SHA256 string `json:"sha256"`
-}
-
-// Feed is the terms of one. Its entries and its groups are in the files.
-type Feed struct {
-	Name      string        `json:"name"`
-	Prefixes  []string      `json:"prefixes"`
-	Keep      time.Duration `json:"keep_ns"`
-	MaxMemory int64         `json:"max_memory"`
 }
 
 // Settings is the rest of what a restore takes over from the cluster that was copied; see meta.Cluster.

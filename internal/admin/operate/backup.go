@@ -46,9 +46,7 @@ func (o Operator) describeCluster(ctx context.Context) (*admin.Transfer, *backup
 	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers, Closed: cluster.Closed}
 	m.Settings = &backup.Settings{Lease: cluster.Lease, HealAfter: cluster.HealAfter, ResumeAfter: cluster.ResumeAfter, ResumeWithMajority: cluster.ResumeWithMajority, Version: cluster.Version}
 	m.Settings.Generation, m.Settings.Zoning = cluster.Generation, cluster.Zoning
-	if m.Users, err = o.usersToSave(ctx); err == nil {
-		m.Feeds, err = o.feedsToSave(ctx)
-	}
+	m.Users, err = o.usersToSave(ctx)
 	return cluster, m, err
 }
 
@@ -70,7 +68,7 @@ func contents(m *backup.Manifest) string {
 	total := m.Total()
 	feeds := ""
 	if total.FeedBytes > 0 {
-		feeds = fmt.Sprintf(" and %s (%s)", count(len(m.Feeds), "feed"), size(total.FeedBytes))
+		feeds = fmt.Sprintf(" and the feeds (%s)", size(total.FeedBytes))
 	}
 	return fmt.Sprintf("%s (%s)%s of cluster %s", count(total.Keys, "key"), size(total.Bytes), feeds, m.Cluster)
 }

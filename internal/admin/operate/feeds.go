@@ -86,24 +86,16 @@ func (o Operator) ListFeeds(ctx context.Context, asJSON bool) error {
 	return nil
 }
 
-func (o Operator) feedsToSave(ctx context.Context) (saved []backup.Feed, err error) {
-	list, err := o.feeds(ctx)
-	for _, f := range list {
-		saved = append(saved, backup.Feed(f.Feed))
-	}
-	return saved, err
-}
-
 // restoreFeeds is safe to repeat, and returns the names of those that it has added. A feed for which there is no room does not hold up the sale.
 func (o Operator) restoreFeeds(ctx context.Context, b *backup.Backup, cluster *admin.Transfer) (added []string, err error) {
-	for _, f := range b.Feeds {
-		_, err := o.do(ctx, admin.Command{Verb: admin.AddFeed, Feed: admin.Feed(f), Backup: b.ID()})
+	for _, f := range b.Feeds() {
+		_, err := o.do(ctx, admin.Command{Verb: admin.AddFeed, Feed: admin.Feed{Name: f.Name, Prefixes: f.Prefixes, Keep: f.Keep, MaxMemory: f.MaxMemory}, Backup: b.ID()})
 		if rpc.Refused(err) {
 			o.say("WARNING: feed %s is NOT restored: %v.", f.Name, err)
 			continue
 		}
 		if added = append(added, f.Name); err == nil {
-			err = o.restorePast(ctx, b, cluster, f.Name)
+			err = o.restorePast(ctx, b, cluster, f)
 		}
 		if err != nil {
 			return nil, err
@@ -113,7 +105,8 @@ func (o Operator) restoreFeeds(ctx context.Context, b *backup.Backup, cluster *a
 }
 
 // restorePast gives a feed its entries and groups.
-func (o Operator) restorePast(ctx context.Context, b *backup.Backup, cluster *admin.Transfer, name string) error {
+func (o Operator) restorePast(ctx context.Context, b *backup.Backup, cluster *admin.Transfer, old meta.Feed) error {
+	name := old.Name
 	if cluster.Ensembles != b.Ensembles {
 		o.say("Warning: feed %s starts without its entries and groups, which need the backup's --ensembles %d. Each new group gets FEEDGAP until XGROUP SETID.", name, b.Ensembles)
 		return nil
@@ -124,7 +117,7 @@ func (o Operator) restorePast(ctx context.Context, b *backup.Backup, cluster *ad
 	}
 	bar, room := o.print().newBar("ensembles of feed "+name, b.Ensembles), f.MaxMemory*int64(max(len(cluster.Nodes), cluster.Peers))/int64(cluster.Peers)
 	bar.quietAtFirst()
-	trimmed, err := b.LoadFeed(ctx, meta.Feed{ID: f.ID, Name: name, Prefixes: f.Prefixes}, room, cluster.Import, bar.show)
+	trimmed, err := b.LoadFeed(ctx, old, f.ID, room, cluster.Import, bar.show)
 	if bar.end(); err != nil {
 		return err
 	}

@@ -47,6 +47,11 @@ func (inv *Inventory) Note(ensemble int, e table.Entry) {
 	}
 }
 
+// Feeds returns those that any ensemble recorded, in the order in which they were added.
+func (inv *Inventory) Feeds() []meta.Feed {
+	return slices.SortedFunc(maps.Values(inv.feeds), func(a, b meta.Feed) int { return cmp.Compare(a.ID, b.ID) })
+}
+
 // readName takes apart that of a shelf or a page.
 func readName(name []byte) (feed, first uint64, isPage bool) {
 	r := codec.NewReader(table.HiddenID(name))
@@ -65,17 +70,13 @@ type Restoration struct {
 	cutoff uint64
 }
 
-// Plan returns nil if the backup has nothing of a feed. Room is for one copy of its entries in all the ensembles.
-func (inv *Inventory) Plan(f meta.Feed, room int64) *Restoration {
-	old, found := inv.feeds[f.Name]
-	if !found || !slices.Equal(old.Prefixes, f.Prefixes) {
-		return nil
-	}
+// Plan is for one of the Feeds. Room is for one copy of its entries in all the ensembles.
+func (inv *Inventory) Plan(old meta.Feed, newID uint64, room int64) *Restoration {
 	var stocks []Stock
 	for shelf := range maps.Values(inv.shelves[old.ID]) {
 		stocks = append(stocks, Stock{Shelf: shelf})
 	}
-	return &Restoration{inv, old.ID, f.ID, cutoffFor(stocks, room)}
+	return &Restoration{inv, old.ID, newID, cutoffFor(stocks, room)}
 }
 
 // Trims reports whether the oldest entries are left out, for lack of room.

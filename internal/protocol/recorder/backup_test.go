@@ -24,7 +24,7 @@ func (l *leader) restored(room int64, lastLoss uint32) *leader {
 			stored = append(stored, e)
 		}
 	}
-	fresh, plan := &leader{now: l.now, seq: l.seq}, inventory.Plan(seats, room)
+	fresh, plan := &leader{now: l.now, seq: l.seq}, inventory.Plan(inventory.Feeds()[0], seats.ID, room)
 	for _, e := range slices.Repeat(append(plan.Entries(0, stored), plan.Groups(lastLoss)...), 2) {
 		fresh.run(restoring{e})
 	}

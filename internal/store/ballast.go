@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,9 @@ type ballast struct {
 	// refused is set if the last segment found no room although the filesystem showed some, as it does under a quota.
 	// The store then counts only on what it has, and gives none of that back.
 	refused bool
+
+	// returned is how many written bytes of a surplus have been removed in this turn of the keeper.
+	returned atomic.Int64
 
 	// mu is never held during I/O, since commits take it.
 	mu sync.Mutex

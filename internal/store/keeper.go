@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,9 @@ const (
 	ballastSegments = 20
 	// readySegments is how many of them a busy store keeps written all through.
 	readySegments = 2
+	// returnedPerTurn is how much surplus ballast, once written, a store removes about once a second, unless its disk is short of room.
+	// A filesystem that discards freed blocks holds up every sync meanwhile, for about a millisecond a megabyte, and a large delete frees gigabytes.
+	returnedPerTurn = maxUnitBytes
 )
 
 // keeper is the store's one goroutine, which does what no commit should wait for.
@@ -45,6 +49,8 @@ func (k *keeper) run() {
 	s := k.store
 	look := time.NewTicker(lookEvery)
 	defer look.Stop()
+	turn := time.NewTimer(lookEvery)
+	defer turn.Stop()
 	var scrub scrubber
 	for s.fuse.check() == nil {
 		var err error
@@ -55,12 +61,24 @@ func (k *keeper) run() {
 			s.fuse.blow(s.syncWitness())
 			s.fuse.blow(scrub.look(s))
 			err = k.tend(false)
+		case <-turn.C:
+			// Stores that share a disk have often started together, and their stalls would add up.
+			turn.Reset(lookEvery/2 + rand.N(lookEvery))
+			err = k.newTurn()
 		case <-k.closing:
 			return
 		}
 		// A failure fails the next commit.
 		s.fuse.blow(unlessNoRoom(err))
 	}
+}
+
+// newTurn goes on removing a surplus, if the last turn may have left some.
+func (k *keeper) newTurn() error {
+	if k.store.ballast.returned.Swap(0) < returnedPerTurn {
+		return nil
+	}
+	return k.tend(false)
 }
 
 func (k *keeper) tend(busy bool) error {
@@ -94,15 +112,28 @@ func (b *ballast) resize(leave int64) error {
 	}
 	_ = b.measure(true)
 	wanted := b.wanted()
-	if space.unclaimed.Load() > wanted+space.reserve() {
+	roomy := space.unclaimed.Load() > wanted+space.reserve()
+	if roomy {
 		// Those that were made for a much smaller store would split its commits.
 		least := space.segmentBytes(0) / 2
 		b.removeEach(func(spare []*segment) int {
 			return slices.IndexFunc(spare, func(s *segment) bool { return s.capacity < least })
 		})
 	}
+	inTurn := func(spare []*segment, i int) int {
+		if i < 0 || roomy && b.returned.Load() >= returnedPerTurn {
+			return -1
+		}
+		b.returned.Add(int64(spare[i].size))
+		return i
+	}
 	if b.size() > wanted+wanted/4 {
-		b.shrink(wanted + space.unit)
+		b.removeEach(func(spare []*segment) int {
+			if b.bytes <= wanted+space.unit {
+				return -1
+			}
+			return inTurn(spare, 0)
+		})
 	}
 	// A surplus saves making segments again, so it is of use only as far as the log can grow into it.
 	useful := wanted + space.leeway()
@@ -110,7 +141,7 @@ func (b *ballast) resize(leave int64) error {
 		if b.bytes <= useful {
 			return -1
 		}
-		return slices.IndexFunc(spare, func(s *segment) bool { return b.bytes-int64(s.capacity) >= wanted })
+		return inTurn(spare, slices.IndexFunc(spare, func(s *segment) bool { return b.bytes-int64(s.capacity) >= wanted }))
 	})
 	err := b.grow(min(wanted, b.size()+space.unclaimed.Load()-leave))
 	_ = b.measure(true)

@@ -48,6 +48,34 @@ func TestTheKeeperHoldsWhatIsExpectedThroughARestart(t *testing.T) {
 	})
 }
 
+// Removing much at once would hold up the syncs of a sale.
+func TestTheKeeperGivesALargeSurplusBackALittleAtATime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const segments = 64
+		s := mustOpenWithKeeper(t, newSmallDisk(1<<30))
+		defer s.Close()
+		awaitLook()
+		s.keeper.work.Lock()
+		usual := s.ballast.size()
+		for range segments {
+			spare, err := s.ballast.make(1<<20, true)
+			must(t, err)
+			must(t, s.ballast.writeZeroes(spare))
+			s.ballast.put(spare)
+		}
+		s.keeper.work.Unlock()
+		for seconds, had := 0, s.ballast.size(); had > usual+2*s.space.unit; seconds++ {
+			awaitLook()
+			has := s.ballast.size()
+			if had-has > usual+3*returnedPerTurn || seconds > 15 {
+				t.Fatalf("in second %d, the ballast goes from %d bytes to %d", seconds, had, has)
+			}
+			had = has
+		}
+	})
+}
+
 // No time passes, so the keeper works only if commits wake it.
 func TestCommitsWakeTheKeeper(t *testing.T) {
 	t.Parallel()

@@ -224,7 +224,10 @@ func (u *user) snapshotRound() (err error) {
 }
 
 // tend does the keeper's work for a busy store.
-func (u *user) tend() error { return unlessNoRoom(u.keeper.tend(true)) }
+func (u *user) tend() error {
+	u.ballast.returned.Store(0)
+	return unlessNoRoom(u.keeper.tend(true))
+}
 
 func crash(disk *vfs.MemFS, keepPercent int, seed uint64) *vfs.MemFS {
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keepPercent, RNG: rand.New(rand.NewPCG(seed, 0))})

@@ -45,6 +45,16 @@ func (b *Backup) LoadFeed(ctx context.Context, f meta.Feed, newID uint64, room i
 	return plan.Trims(), sendInOrder(ctx, target, slot.Ensemble(feed.Home(f.Name), b.Ensembles), plan.Groups(b.Settings.Generation))
 }
 
+// StartFeeds follows the last LoadFeed. Every ensemble then records the feeds, which have their new IDs.
+func StartFeeds(ctx context.Context, feeds []meta.Feed, ensembles int, target Target) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelBatches)
+	for ensemble := 0; ensemble < ensembles && len(feeds) > 0; ensemble++ {
+		group.Go(func() error { return target(ctx, ensemble, recorder.Catalog(feeds).Append(nil)) })
+	}
+	return group.Wait()
+}
+
 func sendInOrder(ctx context.Context, target Target, ensemble int, entries []table.Entry) error {
 	var batch []byte
 	for i, e := range entries {
@@ -58,7 +68,7 @@ func sendInOrder(ctx context.Context, target Target, ensemble int, entries []tab
 	return nil
 }
 
-// Restore writes an entry that Load or LoadFeed has sent.
+// Restore writes an entry that Load, LoadFeed or StartFeeds has sent.
 func Restore(tx *kv.Txn, e table.Entry) {
 	if e.OfFeeds() {
 		recorder.Restore(tx, e)

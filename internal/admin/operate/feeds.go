@@ -86,38 +86,41 @@ func (o Operator) ListFeeds(ctx context.Context, asJSON bool) error {
 	return nil
 }
 
-// restoreFeeds is safe to repeat, and returns the names of those that it has added. A feed for which there is no room does not hold up the sale.
-func (o Operator) restoreFeeds(ctx context.Context, b *backup.Backup, cluster *admin.Transfer) (added []string, err error) {
+// restoreFeeds is safe to repeat. A feed for which there is no room does not hold up the sale.
+func (o Operator) restoreFeeds(ctx context.Context, b *backup.Backup, cluster *admin.Transfer) error {
+	var added []meta.Feed
 	for _, f := range b.Feeds() {
 		_, err := o.do(ctx, admin.Command{Verb: admin.AddFeed, Feed: admin.Feed{Name: f.Name, Prefixes: f.Prefixes, Keep: f.Keep, MaxMemory: f.MaxMemory}, Backup: b.ID()})
 		if rpc.Refused(err) {
 			o.say("WARNING: feed %s is NOT restored: %v.", f.Name, err)
 			continue
 		}
-		if added = append(added, f.Name); err == nil {
-			err = o.restorePast(ctx, b, cluster, f)
+		var fresh admin.FeedStatus
+		if err == nil {
+			fresh, err = o.awaitFeed(ctx, f.Name, false)
+		}
+		if err == nil {
+			err = o.restorePast(ctx, b, cluster, f, fresh.ID)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
+		f.ID, f.Generation = fresh.ID, 0
+		added = append(added, f)
 	}
-	return added, nil
+	return backup.StartFeeds(ctx, added, cluster.Ensembles, cluster.Import)
 }
 
 // restorePast gives a feed its entries and groups.
-func (o Operator) restorePast(ctx context.Context, b *backup.Backup, cluster *admin.Transfer, old meta.Feed) error {
-	name := old.Name
+func (o Operator) restorePast(ctx context.Context, b *backup.Backup, cluster *admin.Transfer, f meta.Feed, newID uint64) error {
+	name := f.Name
 	if cluster.Ensembles != b.Ensembles {
 		o.say("Warning: feed %s starts without its entries and groups, which need the backup's --ensembles %d. Each new group gets FEEDGAP until XGROUP SETID.", name, b.Ensembles)
 		return nil
 	}
-	f, err := o.awaitFeed(ctx, name, false)
-	if err != nil {
-		return err
-	}
 	bar, room := o.print().newBar("ensembles of feed "+name, b.Ensembles), f.MaxMemory*int64(max(len(cluster.Nodes), cluster.Peers))/int64(cluster.Peers)
 	bar.quietAtFirst()
-	trimmed, err := b.LoadFeed(ctx, old, f.ID, room, cluster.Import, bar.show)
+	trimmed, err := b.LoadFeed(ctx, f, newID, room, cluster.Import, bar.show)
 	if bar.end(); err != nil {
 		return err
 	}

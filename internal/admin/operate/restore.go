@@ -80,9 +80,8 @@ func (o Operator) Restore(ctx context.Context, dir string, options RestoreOption
 	if bar.end(); err == nil {
 		err = o.restoreUsers(ctx, b.Users)
 	}
-	var feeds []string
 	if err == nil {
-		feeds, err = o.restoreFeeds(ctx, b, cluster)
+		err = o.restoreFeeds(ctx, b, cluster)
 	}
 	if err == nil {
 		_, err = o.do(ctx, admin.Command{Verb: admin.FinishRestore, Backup: b.ID()})
@@ -92,11 +91,6 @@ func (o Operator) Restore(ctx context.Context, dir string, options RestoreOption
 	}
 	o.say("Restored. Every key has a new version, above all that the old cluster used.")
 	status, err := o.awaitFounding(ctx)
-	for _, name := range feeds {
-		if _, err := o.awaitFeed(ctx, name, true); err != nil {
-			o.say("Warning: feed %s is restored, but %v.", name, err)
-		}
-	}
 	if err == nil {
 		o.print().howToOpen(status.Address, "The cluster is")
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // A backup has a feed's hidden entries as they were stored. A restore adds the feed afresh, and gives it those under its new ID.
-// No ensemble records or trims until the restore has finished, so its entries go on from the backup's last.
+// No ensemble records until the restore gives it a catalog, so its entries go on from the backup's last.
 // What the old cluster did after the backup is a gap at that place, and each group gets an error when it has come that far.
 
 // An Inventory is all that a backup has of feeds, apart from their pages. The zero Inventory is empty.
@@ -135,8 +135,11 @@ func (r *Restoration) Groups(lastLoss uint32) (entries []table.Entry) {
 	return entries
 }
 
-// Restore writes an entry from a Restoration. It may be repeated. A shelf begins empty and grows backwards,
-// so wherever its pages stop, it has no hole, and what it lacks counts as trimmed.
+// Catalog returns the entry that has an ensemble record the restored feeds. It comes after all the others.
+func Catalog(feeds []meta.Feed) table.Entry { return catalog{revision: 1, feeds: feeds}.entry(1) }
+
+// Restore writes a Catalog, or an entry from a Restoration. It may be repeated.
+// A shelf begins empty and grows backwards, so wherever its pages stop, it has no hole, and what it lacks counts as trimmed.
 func Restore(txn *kv.Txn, e table.Entry) {
 	tx := kv.Raw{Txn: txn}
 	b := tx.Basis()
@@ -151,6 +154,9 @@ func Restore(txn *kv.Txn, e table.Entry) {
 			}
 			all.save()
 		}
+	case bytes.Equal(e.Key, catalogName):
+		c := readCatalog(e)
+		(&adoption{settings: &meta.Cluster{Revision: c.revision, Feeds: meta.FeedsOf(c.feeds)}}).Run(txn)
 	case isPage:
 		stored := load(tx, shelfName(nil, id))
 		if shelf, p := readShelf(&stored), readPage(first, e); !stored.Deletes() && first+p.count == shelf.First {

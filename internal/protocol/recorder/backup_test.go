@@ -28,7 +28,7 @@ func (l *leader) restored(room int64, lastLoss uint32) *leader {
 	for _, e := range slices.Repeat(append(plan.Entries(0, stored), plan.Groups(lastLoss)...), 2) {
 		fresh.run(restoring{e})
 	}
-	fresh.finish(&adoption{settings: settings(5, seats)})
+	fresh.run(restoring{Catalog(inventory.Feeds())})
 	return fresh
 }
 

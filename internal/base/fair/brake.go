@@ -16,8 +16,8 @@ import (
 // Brake slows floods of writes while anybody else is writing. Turns are not enough, since a write that has started cannot be
 // overtaken: on the links, in the followers, in the kernel or on the disks. It is for the members of one Rota.
 //
-// A sale that wants more than the process can do looks just like a flood, so what a flood loses depends on its size. Beside
-// smaller writers it only keeps to a window, which leaves the queues short and the processors busy. Beside larger ones it
+// A sale that wants more than the process can do looks just like a flood, so what a flood loses depends on its size. As a rule
+// it only keeps to a window, which leaves the queues short and the processors busy. Beside much larger writers it
 // yields, and gets the processors' headroom. Either way it may keep its own usual rate.
 type Brake struct {
 	now      func() time.Duration

@@ -193,10 +193,10 @@ func TestAFloodThatAnotherNodeHoldsBackIsFoundHereToo(t *testing.T) {
 	}
 }
 
-func TestASaleThatWantsMoreThanTheNodeCanDoYieldsToNoSmallerWriter(t *testing.T) {
-	for _, others := range []int64{1000, 10_000, 30_000} {
+func TestASaleThatWantsMoreThanTheNodeCanDoYieldsOnlyToAMuchLargerOne(t *testing.T) {
+	for others, reads := range map[int64]int64{1000: 0, 10_000: 40, 30_000: 0} {
 		inModel(t, func(t *testing.T, n *model) {
-			n.sell(ann, others, 0)
+			n.sell(ann, others, reads)
 			time.Sleep(time.Second)
 			expectRate(t, "the sale", n.flood(annsNeighbour), (modelPeak-others)*3/4, 2*modelPeak)
 			if underWay := n.underWay.Load(); underWay > 1000 {
@@ -221,8 +221,8 @@ func TestFloodsAreSlowedOnlyWhileSomebodyElseIsAtWork(t *testing.T) {
 		n.flood(bob)
 		bots := n.flood(annsNeighbour)
 		expectRate(t, "one of two floods", bots, modelPeak*45/100, modelPeak)
-		fans := n.sell(ClientID{User: "fans"}, 2000, 200)
-		expectRate(t, "beside a sale, it", bots, modelPeak*15/100, modelPeak*25/100)
+		fans := n.sell(ClientID{User: "fans"}, 2000, 400)
+		expectRate(t, "beside a sale, it", bots, modelPeak*5/100, modelPeak*30/100)
 		fans.each.Store(0)
 		expectRate(t, "after the sale, it", bots, modelPeak*45/100, modelPeak)
 	})
@@ -230,7 +230,7 @@ func TestFloodsAreSlowedOnlyWhileSomebodyElseIsAtWork(t *testing.T) {
 
 func TestAFloodKeepsWhatLeavesHeadroomAndIsNeverStopped(t *testing.T) {
 	inModel(t, func(t *testing.T, n *model) {
-		n.sell(ann, 1000, 500)
+		n.sell(ann, 1000, 1000)
 		bots := n.flood(annsNeighbour)
 		n.trueCost.Store(int64(writeCost))
 		expectRate(t, "with processors to spare, a flood", bots, modelPeak*90/100, 2*modelPeak)
@@ -396,7 +396,7 @@ func TestAFloodPaysNothingForWritesThatWereTooLateToStart(t *testing.T) {
 func TestASaleThatIsTakenForAFloodLosesNothingWhileThereIsHeadroom(t *testing.T) {
 	inModel(t, func(t *testing.T, n *model) {
 		n.trueCost.Store(int64(writeCost))
-		n.sell(ann, 1000, 500)
+		n.sell(ann, 1000, 1000)
 		time.Sleep(time.Second)
 		sale := n.sell(annsNeighbour, 60_000, 0)
 		sale.wanted.Add(15_000)

@@ -72,6 +72,8 @@ const (
 	// A client may always have overPace times its own pace, or overSibling times the rate of any other address of its user. Those
 	// are likely to be servers of one sale.
 	overPace, overSibling = 2, 1.25
+	// A flood yields to others that have outweighed times the most load that it has reached, so two sales of a size never starve each other.
+	outweighed = 2
 	// A window is the usual backlog. Beside others that have less than a smallShare of the flood's load, it grows in proportion.
 	// Writes that are stuck may fill it, so the flood may keep a keptShare of its rate regardless.
 	smallShare, keptShare = 1.0 / 32, 0.25
@@ -153,7 +155,7 @@ func (w *writer) restrain(usual, others float64) {
 	switch {
 	case w.isOverLimit():
 		w.income = overPace * w.taken
-	case w.braked && !w.limited && others < w.freeLoad:
+	case w.braked && !w.limited && others < outweighed*w.freeLoad:
 		w.window, w.income = int64(usual*max(smallShare*w.freeLoad/others, 1)), max(w.income, keptShare*w.freeLoad)
 	}
 }

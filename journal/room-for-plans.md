@@ -18,4 +18,14 @@ A hash deals the slots, so a peer that moves counts as one of the mean size. One
 
 **A wrong guess.** We first refused a restore that exceeded the limit at all. A test showed that a full cluster's own backup is estimated at a fifth more than that, so a restore is refused only where a node would be overfull. An independent test then had one refused that fitted, since we took large values for small ones of the mean size. The estimate is now a true lower bound, so a backup of small seats must be about two fifths too large to be refused.
 
+**Peers that nobody has measured.** An independent test replaced a dead node by one with 24 MiB, while the others had no room to spare. It was given 93 to 102 peers where 59 fit, in four runs of four. A new node's record says that its peers take nothing until its first report, and any other node's report has the root plan again, so each plan gave it all its room once more. Our own test had missed this, because there the other nodes took what the small one left, and no second plan had anything to give it.
+
+| Option | Outcome |
+|---|---|
+| Take every node's peers to be at least of the mean size | One huge tag would make the nodes without it seem full. Not built. |
+| Take a size of zero for the mean | The same, since a node that is under 2% full never reports. Not built. |
+| **The same, but a node with peers reports once any other has** | Zero then means only "not measured yet". It costs one report for each node, and none in an empty cluster. The replacement ended at 21 MiB in three runs of three. |
+
+**A limit that falls.** The same test restarted a node with 16 MiB in place of 64 during a rebalance, and the old plan filled it to 32. When a limit falls by over a tenth, the root now calls off the moves onto that node, and plans again. We did not make every plan check all targets against the present room. The estimates move by 2% at each report, so a drain that just fits would be called off and begun again.
+
 **S89.** A machine that replaced one that was lost during its removal inherited the removal, held nothing, and was removed at once, even if too few nodes remained. It now takes the lost one's peers while that is so, as the old machine would have kept them, and leaves when another joins.

@@ -144,6 +144,24 @@ func TestLeadersKeepToTheirZoneWhileItIsUp(t *testing.T) {
 	})
 }
 
+// The root takes peers that have not been measured to be as large as the others, which would leave these nodes no room.
+func TestNodesOutsideAHugeEnsembleSayThatTheyAreEmpty(t *testing.T) {
+	t.Parallel()
+	p := fleetOf(9, 3, 32)
+	p.memoryLimit = 8 << 20
+	tell(t, p, func(s *story) {
+		s.settle()
+		id := s.ledgers[1].id
+		n, fill := s.leader(id), &kv.Request{Op: bulk{count: 2000, value: make([]byte, 1000)}, Finish: func(kv.Outcome, quorum.NodeID) {}}
+		n.step(func() { n.takeOn(id, fill) })
+		s.pass(8 * time.Second)
+		for _, record := range s.latest.Nodes() {
+			isLarge := record.Room.PerPeer > 100<<10
+			s.require(record.Room.IsMeasured() && isLarge == s.latest.Ensemble(id).View.Has(record.ID), "%s has the room %v", record.Name, record.Room)
+		}
+	})
+}
+
 func TestHealingLeavesRoomForTheSale(t *testing.T) {
 	t.Parallel()
 	p := fleetOf(4, 3, 32)

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
@@ -33,8 +34,14 @@ func (g *roomGauge) news(c *Core, recorded meta.Room) meta.Room {
 		}
 	}
 	apart := func(a, b int64) int64 { return max(a-b, b-a) }
-	if apart(limit, recorded.Limit) <= limit/limitParts && apart(used, peers*recorded.PerPeer) <= limit/useParts {
+	isNear := apart(limit, recorded.Limit) <= limit/limitParts && apart(used, peers*recorded.PerPeer) <= limit/useParts
+	// The root takes peers that have not been measured to be like other nodes', so even empty ones are news once any node has reported.
+	isGuessed := peers > 0 && !recorded.IsMeasured() && slices.ContainsFunc(c.Meta().Nodes(), func(n *meta.Node) bool { return n.Room.IsMeasured() })
+	if isNear && !isGuessed {
 		return meta.Room{}
 	}
-	return meta.Room{Limit: limit, PerPeer: used / max(peers, 1)}
+	if peers == 0 {
+		return meta.Room{Limit: limit}
+	}
+	return meta.Room{Limit: limit, PerPeer: max(used/peers, 1)}
 }

@@ -145,6 +145,9 @@ type Node struct {
 // Neither changes much as peers come and go.
 type Room struct{ Limit, PerPeer int64 }
 
+// IsMeasured reports whether the node has said how large its peers are. PerPeer is at least 1 once it has.
+func (room Room) IsMeasured() bool { return room.PerPeer > 0 }
+
 func (room Room) append(b []byte) []byte {
 	return codec.AppendInt(codec.AppendInt(b, room.Limit), room.PerPeer)
 }

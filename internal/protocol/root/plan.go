@@ -114,6 +114,10 @@ func (r *Root) plan(d *draft) {
 		return
 	}
 	fix := newFixer(d.State, &r.health)
+	for _, id := range r.shrunk {
+		fix.unfit[id] = r.health.verdict(id) // The moves onto it are called off, and planned afresh.
+	}
+	r.shrunk = nil
 	rootList := f.Spread(fix.list(d.Ensemble(quorum.Root)))
 	lists := make([]quorum.List, d.Cluster.Ensembles)
 	for i := range lists {

@@ -27,7 +27,7 @@ type rooms struct {
 
 func roomsOf(s *meta.State) rooms {
 	r := rooms{held: map[quorum.NodeID]int{}, reserved: s.Cluster.Feeds.Reserved()}
-	if !slices.ContainsFunc(s.Nodes(), func(n *meta.Node) bool { return n.Room.PerPeer > 0 }) {
+	if !slices.ContainsFunc(s.Nodes(), func(n *meta.Node) bool { return n.Room.IsMeasured() }) {
 		return r
 	}
 	for e := range s.Ensembles() {
@@ -37,7 +37,7 @@ func roomsOf(s *meta.State) rooms {
 	}
 	var peers, used, limit float64
 	for _, n := range s.Nodes() {
-		if r.held[n.ID] > 0 && n.Room.Limit > 0 {
+		if r.held[n.ID] > 0 && n.Room.Limit > 0 && n.Room.IsMeasured() {
 			peers, used, limit = peers+float64(r.held[n.ID]), used+r.used(n), limit+r.limit(n)
 		}
 	}
@@ -47,7 +47,10 @@ func roomsOf(s *meta.State) rooms {
 	return r
 }
 
-func (r rooms) used(n *meta.Node) float64 { return float64(r.held[n.ID]) * float64(n.Room.PerPeer) }
+// used takes the peers of a node that has yet to report them for ones of the mean size. Otherwise each new plan would give it all its room again.
+func (r rooms) used(n *meta.Node) float64 {
+	return float64(r.held[n.ID]) * cmp.Or(float64(n.Room.PerPeer), r.perPeer)
+}
 
 func (r rooms) limit(n *meta.Node) float64 { return float64(max(n.Room.Limit-r.reserved, 1)) }
 
@@ -59,11 +62,16 @@ func (r rooms) of(n *meta.Node) *int {
 	return new(max(0, r.held[n.ID]+int((r.fill*r.limit(n)-r.used(n))/r.perPeer)))
 }
 
+// isSmaller reports whether what has been planned for one limit may not fit another.
+func isSmaller(room, than meta.Room) bool {
+	return float64(room.Limit) < plannedFill*float64(than.Limit)
+}
+
 // roomOfSmallerHeirs returns how many more peers they can be given. An heir of the same size holds whatever the lost node did.
 func roomOfSmallerHeirs(s *meta.State, heirs map[quorum.NodeID]quorum.NodeID) map[quorum.NodeID]int {
 	spare := map[quorum.NodeID]int{}
 	for lost, id := range heirs {
-		if heir := s.Node(id); float64(heir.Room.Limit) < plannedFill*float64(s.Node(lost).Room.Limit) {
+		if heir := s.Node(id); isSmaller(heir.Room, s.Node(lost).Room) {
 			if room := roomsOf(s).of(heir); room != nil {
 				spare[id] = *room - len(slices.DeleteFunc(destinations(s), func(list quorum.List) bool { return !list.Has(id) }))
 			}
@@ -147,6 +155,9 @@ func (r *Root) recordSizes(d *draft) {
 	var changed []meta.Record
 	for _, id := range sortedKeys(r.rooms) {
 		if n := d.Node(id); n != nil && n.Room != r.rooms[id] {
+			if isSmaller(r.rooms[id], n.Room) {
+				r.shrunk, r.mustPlan = append(r.shrunk, id), true
+			}
 			n = clone(n)
 			n.Room, changed = r.rooms[id], append(changed, n)
 		}

@@ -77,6 +77,17 @@ func TestARebalanceGivesASmallNodeOnlyWhatFits(t *testing.T) {
 	}
 }
 
+func TestARebalanceIsPlannedAgainWhenALimitFalls(t *testing.T) {
+	m := settledModel(t, 6, 1, 120)
+	m.join(6, 7)
+	m.reportRoom(0, 7, 200)
+	m.must(Rebalance(1))
+	m.reportRoom(6, 7, 50)
+	if m.settle(); m.load(6).Peers != 45 {
+		t.Fatalf("it has %d peers", m.load(6).Peers)
+	}
+}
+
 func TestZoningThatDoesNotFitIsRefused(t *testing.T) {
 	m := settledModel(t, 9, 3, 90)
 	m.reportRoom(0, 9, 80)
@@ -122,6 +133,23 @@ func TestASmallerReplacementInheritsOnlyWhatFits(t *testing.T) {
 	m.must(Join(small))
 	m.run(time.Minute)
 	if m.checkLists(5, 2); m.load(0).Peers != 18 {
+		t.Fatalf("it has %d peers", m.load(0).Peers)
+	}
+}
+
+// A node's first report of its peers' size comes up to a second after they have, and any other's report has the root plan again.
+func TestAReplacementThatHasNotReportedItsPeersDoesNotCountAsEmpty(t *testing.T) {
+	m := settledModel(t, 9, 3, 90)
+	m.reportRoom(0, 9, 56) // The others have no room for what it leaves.
+	m.kill(0)
+	small := m.newNode(0)
+	small.Room.Limit = 20 * megabyte
+	m.must(Join(small))
+	for round := range int64(60) {
+		m.run(time.Second)
+		m.reportRoom(1, 2, 56-round%2)
+	}
+	if m.load(0).Peers != 18 {
 		t.Fatalf("it has %d peers", m.load(0).Peers)
 	}
 }

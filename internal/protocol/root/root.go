@@ -54,6 +54,8 @@ type Root struct {
 	overfull map[quorum.NodeID]bool
 	// rooms is the same for its size.
 	rooms map[quorum.NodeID]meta.Room
+	// shrunk has the nodes whose limits have fallen since the last plan.
+	shrunk quorum.List
 	// aside is the same for being set aside.
 	aside map[quorum.NodeID]bool
 	// versions is the same for releases and stamps.

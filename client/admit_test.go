@@ -265,3 +265,20 @@ func TestTheOnsetOfAFloodAtASlowNodeLeavesNoWriteUnknown(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteTellsOfTheBacklogThatItsWindowHides(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		const writes = 3000
+		c := f.dial(Options{})
+		var most uint32
+		f.nodes[0].on("CAS.SET", func() string {
+			time.Sleep(ms / 20)
+			f.with(func() { most = max(most, f.nodes[0].frames[0].Backlog) })
+			return ""
+		})
+		offer(c, 0, writes, ms)
+		if each := uint32(writes / len(f.nodes)); most < each*3/4 || most > each {
+			t.Errorf("the frames told of %d writes at most, and there were %d for each node", most, each)
+		}
+	})
+}

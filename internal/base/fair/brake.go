@@ -42,8 +42,6 @@ const (
 	reviewEvery, windowPoll = 20 * time.Millisecond, 500 * time.Microsecond
 	// A client may keep usualWrites under way for each processor. Where no commit is as quick as quickCommit, that grows in proportion.
 	usualWrites, quickCommit = 32, time.Millisecond
-	// longestGap is about the most between the writes of a flood that another node is slowing.
-	longestGap = 100 * time.Millisecond
 	// excusedFor is how long a backlog may be due to an outage. By then the Go client has given up on all of it.
 	excusedFor = 5 * time.Second
 )
@@ -135,14 +133,14 @@ func (b *Brake) review(now time.Duration) {
 		return
 	}
 	b.reviewedAt = now
-	// It rises slowly, so that a flood is found before its own queue passes for slow disks. A gateway's window takes seconds to let one in.
+	// It rises slowly, so that a flood is found before its own queue passes for slow disks.
 	if quickest := time.Duration(b.quickestNow.Swap(math.MaxInt64)); quickest < math.MaxInt64 {
 		b.quickest = max(min(quickest, cmp.Or(b.quickest+b.quickest/256, quickest)), quickCommit)
 	}
 	excused := b.sinceFailover() < excusedFor
 	usual, largest := usualWrites*b.headroom.processors*ratio(b.quickest, quickCommit), 0
 	for _, w := range b.writers {
-		w.endPeriod(passed)
+		w.endPeriod(now, passed)
 		if w.user.fastest = 0; !w.flood {
 			largest = max(largest, w.backlog)
 		}
@@ -153,9 +151,6 @@ func (b *Brake) review(now time.Duration) {
 		if w.backlog < largest*3/4 || excused && !w.flood {
 			// A flood makes everybody's writes pile up, so this counts only once that has been slowed. So does an outage.
 			excess = min(excess, 0)
-		}
-		if w.writes == 0 && w.strikes > 0 && now-w.wroteAt < longestGap {
-			excess = 0 // A backlog shows only in writes.
 		}
 		if w.judge(passed, excess); !w.flood {
 			w.user.fastest, others = max(w.user.fastest, w.recent), others+w.load

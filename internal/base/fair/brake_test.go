@@ -38,9 +38,9 @@ func inModel(t *testing.T, test func(*testing.T, *model)) {
 		n.sync.Store(int64(time.Millisecond))
 		n.Brake, n.rota = NewLedger().NewBrake(n.behind.Load, n.sinceFailover), NewLedger().NewRota()
 		n.headroom.processors, n.headroom.demand = 4, func() time.Duration { return time.Duration(n.demanded.Load()) }
+		defer n.running.Wait()
+		defer stop()
 		test(t, n)
-		stop()
-		n.running.Wait()
 	})
 }
 
@@ -180,14 +180,13 @@ func TestAFloodThatAnotherNodeHoldsBackIsFoundHereToo(t *testing.T) {
 		inModel(t, func(t *testing.T, n *model) {
 			n.busySale()
 			bots, began := n.rota.Join(annsNeighbour), time.Now()
-			for ; time.Since(began) < calm+3*time.Second; time.Sleep(70 * time.Millisecond) {
+			for ; time.Since(began) < calm+time.Minute; time.Sleep(70 * time.Millisecond) {
 				if time.Since(began) >= calm {
 					bots.Backlog = 800
 				}
-				n.Begin(bots, 1).End()
-			}
-			if n.Slowed() != 1 {
-				t.Errorf("after a calm of %v, it has not been found", calm)
+				if n.Begin(bots, 1).End(); time.Since(began) > calm+3*time.Second && n.Slowed() != 1 {
+					t.Fatalf("%v after a calm of %v, it is no flood", time.Since(began)-calm, calm)
+				}
 			}
 		})
 	}

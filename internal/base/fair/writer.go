@@ -17,8 +17,9 @@ type writer struct {
 	underWay, inSpans, reads, refusals, mostUnderWay atomic.Int64
 	// lapsed counts the writes whose credit has yet to be given back.
 	lapsed atomic.Int64
-	// wroteAt is when a write last began.
-	wroteAt time.Duration
+	// told is the backlog that came with its latest write. That holds until toldUntil.
+	told      int
+	toldUntil time.Duration
 	// gate is held by the one connection that waits for credit. The others wait for the gate, in order.
 	gate chan struct{}
 
@@ -64,7 +65,8 @@ const (
 	// Strikes are time multiplied by the excess of the backlog, up to mostExcess. So twice the usual backlog makes a flood
 	// in 0.4 s, and none does in under 80 ms. A flood that has stopped is forgiven after forgivenAfter.
 	mostStrikes, mostExcess, forgivenAfter = 400 * time.Millisecond, 5, 15 * time.Second
-	coveredExcess                          = 0.5
+	// The excess counts only up to coveredExcess while the client's own pace covers its writes.
+	coveredExcess = 0.5
 	// paceSaved is how much of its pace a client may save up, for the backlog after a failover.
 	paceSaved = time.Second
 	// To hold a write is to hold all behind it. With over readsForEachWrite, a client's cost is that of its reads, and the rota sees it all.
@@ -83,9 +85,12 @@ const (
 
 func newWriter(user *share) *writer { return &writer{user: user, gate: make(chan struct{}, 1)} }
 
-func (w *writer) begin(writes, atSender int, now time.Duration) {
-	w.writes, w.wroteAt = w.writes+writes, now
-	w.backlog = max(w.backlog, atSender, int(w.underWay.Add(int64(writes))))
+func (w *writer) begin(writes, told int, now time.Duration) {
+	// longestGap is about the most between the writes of a flood that another node is slowing.
+	const longestGap = 100 * time.Millisecond
+	w.writes += writes
+	w.backlog = max(w.backlog, told, int(w.underWay.Add(int64(writes))))
+	w.told, w.toldUntil = told, now+longestGap
 }
 
 // earn brings the credit up to date.
@@ -96,7 +101,10 @@ func (w *writer) earn(rate float64, now time.Duration) {
 }
 
 // endPeriod comes before judge.
-func (w *writer) endPeriod(passed time.Duration) {
+func (w *writer) endPeriod(now, passed time.Duration) {
+	if w.writes == 0 && now < w.toldUntil {
+		w.backlog = w.told
+	}
 	underWay := w.underWay.Load()
 	finished := int(w.wasUnderWay-underWay) + w.writes
 	w.finishing = average(w.finishing, finished, passed, longestBacklog)

@@ -198,3 +198,26 @@ func TestNoRequestOvertakesOneThatWaitsForALane(t *testing.T) {
 	second.expect("OK")
 	second.expect("2")
 }
+
+func TestTheBacklogInItsFramesMakesAClientAFlood(t *testing.T) {
+	for backlog, want := range map[uint32]int{0: 0, 100_000: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			f := &fixture{t: t, Server: NewServer(Config{Backend: newFakeNode()})}
+			defer f.Shutdown(t.Context())
+			sale, bots, terms := f.dialFrom(1), f.dialFrom(2).frames(), by(2000)
+			defer sale.Close()
+			defer bots.Close()
+			terms.Backlog = backlog
+			for range 30 {
+				for range 5 {
+					sale.script("SET seat 1 => OK")
+				}
+				bots.run(terms, "SET other 1 => changed OK")
+				time.Sleep(10 * time.Millisecond)
+			}
+			if floods := f.Stats().Floods; floods != want {
+				t.Errorf("with a backlog of %d, there are %d floods", backlog, floods)
+			}
+		})
+	}
+}

@@ -15,7 +15,7 @@ var zoneBugs = []mutant{
 	{"plans-ignore-room", "healing fills the other nodes past their limits",
 		[]edit{{"protocol/root", "Room: rooms.of(n)", "Room: rooms.of(new(meta.Node))"}}},
 	{"empty-peers-go-unreported", "the root takes the nodes outside a huge ensemble to be as full as its members",
-		[]edit{{"protocol/core", "if isNear && !isGuessed {", "if isNear || isGuessed && false {"}}},
+		[]edit{{"protocol/core", "!recorded.IsMeasured() {", "false {"}}},
 	{"elections-never-slow-down", "a node that falls behind campaigns as fast as ever",
 		[]edit{{"protocol/succession", "p.asked.Swap(false) && behind", "p.asked.Swap(false) && false"}}},
 	{"starved-node-drops-its-support", "a node that is stopped again and again gives silent leaders only the usual term",

@@ -33,15 +33,16 @@ func (g *roomGauge) news(c *Core, recorded meta.Room) meta.Room {
 			peers, used = peers+1, used+h.needs.memory.needed-h.needs.memory.drafts
 		}
 	}
-	apart := func(a, b int64) int64 { return max(a-b, b-a) }
-	isNear := apart(limit, recorded.Limit) <= limit/limitParts && apart(used, peers*recorded.PerPeer) <= limit/useParts
+	actual := meta.Room{Limit: limit, PerPeer: used / max(peers, 1)}
 	// The root takes peers that have not been measured to be like other nodes', so even empty ones are news once any node has reported.
-	isGuessed := peers > 0 && !recorded.IsMeasured() && slices.ContainsFunc(c.Meta().Nodes(), func(n *meta.Node) bool { return n.Room.IsMeasured() })
-	if isNear && !isGuessed {
+	if peers > 0 && slices.ContainsFunc(c.Meta().Nodes(), func(n *meta.Node) bool { return n.Room.IsMeasured() }) {
+		if actual.PerPeer = max(actual.PerPeer, 1); !recorded.IsMeasured() {
+			return actual
+		}
+	}
+	apart := func(a, b int64) int64 { return max(a-b, b-a) }
+	if apart(limit, recorded.Limit) <= limit/limitParts && apart(used, peers*recorded.PerPeer) <= limit/useParts {
 		return meta.Room{}
 	}
-	if peers == 0 {
-		return meta.Room{Limit: limit}
-	}
-	return meta.Room{Limit: limit, PerPeer: max(used/peers, 1)}
+	return actual
 }

@@ -23,7 +23,7 @@ type clearance struct {
 func clearanceOf(n *node.Node) clearance {
 	c := clearance{Generation: n.Meta().Name().Generation}
 	if c.Generation != 0 {
-		served, doubts := node.Doubts(n)
+		served, doubts := n.Doubts()
 		slices.Sort(served)
 		c.Searched, c.Unresolved = served, slices.ContainsFunc(doubts, func(d participant.Orphan) bool { return len(d.Parts) > 0 })
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/network/rpc"
-	"github.com/brightgate/tutti/internal/node"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -56,7 +55,7 @@ type ownDoubts struct {
 func (s *Server) ownDoubts(*http.Request) (own ownDoubts, _ error) {
 	n := s.node.Load()
 	own.Generation = n.Meta().Generation()
-	own.Served, own.Doubts = node.Doubts(n)
+	own.Served, own.Doubts = n.Doubts()
 	return own, nil
 }
 

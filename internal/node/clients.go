@@ -21,7 +21,7 @@ func (n *Node) Read(slot int, tx *kv.Txn, op kv.Op) bool {
 
 // LookUp answers plain reads from memory, as far as it can.
 func (n *Node) LookUp(lookups []table.Lookup, pass kv.Pass, arrived mono.Time) {
-	core.LookUp(n.core, lookups, pass, arrived)
+	n.core.LookUp(lookups, pass, arrived)
 }
 
 // Prefetch prepares for requests that are about to be read or submitted.

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/brightgate/tutti/internal/base/wait"
-	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/recorder"
@@ -26,17 +25,17 @@ const (
 )
 
 // SurveyFeeds is core.SurveyFeeds.
-func (n *Node) SurveyFeeds() *recorder.Survey { return core.SurveyFeeds(n.core) }
+func (n *Node) SurveyFeeds() *recorder.Survey { return n.core.SurveyFeeds() }
 
 // Tips is core.Tips.
-func (n *Node) Tips() recorder.Tips { return core.Tips(n.core) }
+func (n *Node) Tips() recorder.Tips { return n.core.Tips() }
 
 // keepFeeds has the ensembles that the node leads start feeds, trim them and end them.
 func (n *Node) keepFeeds() {
 	var surveyed meta.Feeds
 	fullAt, wasFull := int64(0), false
 	for look := 0; wait.For(n.closing, lookEvery); look++ {
-		feeds, bytes, asked := n.Meta().Cluster.Feeds, core.FeedBytes(n.core), core.TakeAskedTrims(n.core)
+		feeds, bytes, asked := n.Meta().Cluster.Feeds, n.core.FeedBytes(), n.core.TakeAskedTrims()
 		if feeds == surveyed && bytes < fullAt && len(asked) == 0 && look%looksPerSurvey != 0 {
 			continue
 		}
@@ -48,7 +47,7 @@ func (n *Node) keepFeeds() {
 		// Usually the leaders are as full, and have trimmed by the next look.
 		if wasFull && len(pleas) > 0 {
 			n.lock()
-			core.AskForTrims(n.core, pleas)
+			n.core.AskForTrims(pleas)
 			n.unlock()
 		}
 		if surveyed, fullAt, wasFull = feeds, bytes+survey.Spare(), len(pleas) > 0; len(chores) > 0 {

@@ -305,7 +305,7 @@ func (n *Node) watch() {
 		if self := n.Meta().Node(n.cfg.Self); self != nil && self.State == meta.Removed {
 			n.fail(ErrRemoved)
 		}
-		if core.Excluded(n.core) {
+		if n.core.Excluded() {
 			n.fail(ErrExcluded)
 		}
 		n.followCluster()

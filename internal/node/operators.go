@@ -36,8 +36,8 @@ func (n *Node) Status() core.Status { return locked(n, n.core.Status) }
 
 // Stats returns the node's counters and gauges.
 func (n *Node) Stats() core.Stats {
-	s := locked(n, func() core.Stats { return core.Counters(n.core) })
-	s.Census = core.CensusOf(n.core)
+	s := locked(n, n.core.Counters)
+	s.Census = n.core.Census()
 	return s
 }
 
@@ -77,10 +77,10 @@ func (n *Node) RefoundRoot(ctx context.Context, r root.Refounding) error {
 }
 
 // Doubts is core.Doubts.
-func Doubts(n *Node) ([]quorum.EnsembleID, []participant.Orphan) {
+func (n *Node) Doubts() ([]quorum.EnsembleID, []participant.Orphan) {
 	n.lock()
 	defer n.unlock()
-	return core.Doubts(n.core)
+	return n.core.Doubts()
 }
 
 // Run submits an op to an ensemble that has slots, even if it is closed, and waits for its outcome. It takes its turn as a client's would.
@@ -123,7 +123,7 @@ func locked[T any](n *Node, f func() T) T {
 
 // Statements returns what each user takes, or nothing if that is not being counted.
 func (n *Node) Statements() []quota.Statement {
-	return locked(n, func() []quota.Statement { return core.Statements(n.core) })
+	return locked(n, n.core.Statements)
 }
 
 // Holdings counts what the node stores.

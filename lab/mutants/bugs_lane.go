@@ -8,7 +8,7 @@ var laneBugs = []mutant{
 	{"lane-waits-for-another", "an acknowledgement waits for the saves of the root's lane, and not for those of its own",
 		[]edit{{"protocol/core", "if b := e.unsynced(); b != nil {", "if b := e.core.home.unsynced(); b != nil {"}}},
 	{"lane-hands-over", "a lane ends a handover by itself, while others may be at work",
-		[]edit{{"protocol/core", "l.alone() && ensemble.NeedsCommonsForAck(&h.Peer)", "false"}}},
+		[]edit{{"protocol/core", "l.alone() && h.NeedsCommonsForAck()", "false"}}},
 	{"lane-ticks-any-leader", "a lane seals followers that have come back, with a throttle that others may be using",
 		[]edit{{"protocol/ensemble", "|| l.where(l.needsAttention) != 0", ""}}},
 	{"lane-keeps-its-news", "the root never hears of an election that a lane has completed",

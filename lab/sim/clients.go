@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -157,7 +156,7 @@ func (r *request) lookUp(pass kv.Pass, arrived mono.Time) bool {
 	for _, key := range r.keys {
 		lookups[0].Keys = append(lookups[0].Keys, table.Sought{Key: keyName(key)})
 	}
-	if core.LookUp(r.node.core, lookups, pass, arrived); !lookups[0].Done {
+	if r.node.core.LookUp(lookups, pass, arrived); !lookups[0].Done {
 		return false
 	}
 	var entries []table.Entry

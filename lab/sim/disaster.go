@@ -54,7 +54,7 @@ type disaster struct {
 
 // stopExcluded does what each node does for itself once a second.
 func (d *disaster) stopExcluded() {
-	for _, n := range d.nodesWhere(func(n *node) bool { return n.awake() && core.Excluded(n.core) }) {
+	for _, n := range d.nodesWhere(func(n *node) bool { return n.awake() && n.core.Excluded() }) {
 		d.note(n, "excluded node stops")
 		n.destroy()
 	}

@@ -88,10 +88,10 @@ func (f *fed) carryOn() {
 	w := f.w
 	w.after(w.upTo(w.lease/2), f.carryOn)
 	for _, n := range w.nodesWhere((*node).awake) {
-		if survey := core.SurveyFeeds(n.core); survey != nil && w.chance(0.5) {
-			chores, pleas := survey.Chores(n.core.TimeOfDay(), core.TakeAskedTrims(n.core))
+		if survey := n.core.SurveyFeeds(); survey != nil && w.chance(0.5) {
+			chores, pleas := survey.Chores(n.core.TimeOfDay(), n.core.TakeAskedTrims())
 			if len(pleas) > 0 {
-				n.step(func() { core.AskForTrims(n.core, pleas) })
+				n.step(func() { n.core.AskForTrims(pleas) })
 			}
 			for _, chore := range chores {
 				n.runOp(chore.Ensemble, chore.Task, w.upTo(w.lease/4), func(kv.Outcome) {})
@@ -119,7 +119,7 @@ func (f *fed) read(n *node, ensemble int, j *journal) {
 	w := f.w
 	from := max(len(j.entries)-pick(w.rand, 0, 0, 1, 40), 0)
 	r := &recorder.Reading{Question: feed.Question{Feed: f.ID, Bytes: feed.MaxBytes}, Span: feed.Span{Ensemble: ensemble, From: uint64(from), Count: pick(w.rand, 1, 7, 1000, 1000)}}
-	r.Tips, w.tx.MayPass, w.tx.Pass = core.Tips(n.core), true, replaying
+	r.Tips, w.tx.MayPass, w.tx.Pass = n.core.Tips(), true, replaying
 	tip, tipped := r.Tips.Of(f.ID, ensemble)
 	done := n.core.Read(quorum.EnsembleID(ensemble), &w.tx, r)
 	r.Keep(done)

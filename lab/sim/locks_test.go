@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
-	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -34,7 +33,7 @@ func TestTheHomesKeysAreLockedBeforeTheDecisionIsSent(t *testing.T) {
 			s.require(s.exchange(line).outcome == kv.Undecided, "%s overtakes the request", line)
 		}
 		n, lookups := s.leader(0), []table.Lookup{{Keys: []table.Sought{{Key: []byte("b")}}}}
-		core.LookUp(n.core, lookups, replaying, n.clock.Now())
+		n.core.LookUp(lookups, replaying, n.clock.Now())
 		s.require(!lookups[0].Done, "a lookup overtakes the request")
 		var frozen kv.Basis
 		n.core.Read(0, new(kv.Txn), opFunc(func(tx *kv.Txn) { frozen = tx.Freeze() }))

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -15,10 +14,10 @@ func TestALookupHeldUpPastTheLeaseIsNotAnswered(t *testing.T) {
 		s.settle()
 		leader, lookups := s.leader(0), []table.Lookup{{Keys: []table.Sought{{Key: keyName(0)}}}}
 		arrived := leader.clock.Now()
-		core.LookUp(leader.core, lookups, replaying, arrived)
+		leader.core.LookUp(lookups, replaying, arrived)
 		s.require(lookups[0].Done, "the leader is not serving")
 		leader.clock.reading += 2 * s.lease
-		core.LookUp(leader.core, lookups, replaying, arrived)
+		leader.core.LookUp(lookups, replaying, arrived)
 		s.require(!lookups[0].Done, "a lookup is answered after the lease has run out")
 	})
 }
@@ -33,7 +32,7 @@ func TestAValueThatHasBeenReadOutlastsLaterWritesAndItsLeader(t *testing.T) {
 			for i := range 100 {
 				lookups := []table.Lookup{{Keys: []table.Sought{{Key: keyName(0)}}}}
 				s.write(leader, 0)
-				core.LookUp(leader.core, lookups, replaying, leader.clock.Now())
+				leader.core.LookUp(lookups, replaying, leader.clock.Now())
 				value := lookups[0].Keys[0].Value
 				s.require(lookups[0].Done && len(value) > 0, "the key was not found")
 				lent, copies = append(lent, value), append(copies, bytes.Clone(value))

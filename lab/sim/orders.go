@@ -7,7 +7,6 @@ import (
 
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/base/slot"
-	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -125,7 +124,7 @@ func (w *world) doubts() (all []participant.Orphan) {
 		all = nil
 		for _, n := range w.nodesWhere(func(n *node) bool { return n.awake() && n.meta.Generation() == w.latest.Generation() }) {
 			n.step(func() {
-				served, doubts := core.Doubts(n.core)
+				served, doubts := n.core.Doubts()
 				for _, id := range served {
 					heard[id] = true
 				}

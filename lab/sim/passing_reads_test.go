@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
@@ -38,7 +37,7 @@ func TestAReadPassesTheWritesThatAHandoverHoldsBack(t *testing.T) {
 		s.hold(all(messages, from(leader)))
 		s.utter(kv.Pass{}, wordsOf("SET {b}first 1"))
 		leader.step(leader.core.Leave)
-		s.await("the handover has begun", func() bool { return ensemble.NeedsCommonsForAck(leader.peer(0)) })
+		s.await("the handover has begun", func() bool { return leader.peer(0).NeedsCommonsForAck() })
 		before := leader.peer(0).Mark
 		heldBack := s.utter(kv.Pass{}, wordsOf("SET b 1"))
 		s.require(!heldBack.over && leader.peer(0).Mark == before, "the story needs a write that is held back")

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
-	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -89,7 +88,7 @@ func TestEveryNodeKnowsWhatEachUserHasAfterAnyFaults(t *testing.T) {
 			for _, n := range w.nodesWhere(func(n *node) bool { return n.awake() && !w.removed(n) }) {
 				var believed []quota.Statement
 				w.require(w.within(w.patience(), func() bool {
-					believed = core.Statements(n.core)
+					believed = n.core.Statements()
 					return slices.EqualFunc(believed, w.recount(w.leader), func(a, b quota.Statement) bool { return a.Memory == b.Memory })
 				}), "%v believes %+v, and not %+v", n, believed, w.recount(w.leader))
 				own := w.recount(func(quorum.EnsembleID) *node { return n })

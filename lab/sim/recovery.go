@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/gossip"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -28,7 +27,7 @@ func (w *world) recoverAndAudit() {
 	for _, n := range w.nodesWhere((*node).awake) {
 		var lent int64
 		w.require(w.within(w.patience(), func() bool {
-			n.step(func() { lent = core.Lent(n.core) })
+			n.step(func() { lent = n.core.Lent() })
 			return lent == 0
 		}), "a budget leaks: %v has lent %d bytes, although no request is under way", n, lent)
 	}

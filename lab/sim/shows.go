@@ -10,7 +10,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	jobs "github.com/brightgate/tutti/internal/protocol/bulk"
-	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -313,7 +312,7 @@ func (s *show) probe() {
 		answered = read(func(tx *kv.Txn) { tx.Scan(0, 1000, func(table.Entry) {}) })
 	case "lookup":
 		lookups := []table.Lookup{{Ensemble: id, Keys: []table.Sought{{Key: seat}}}}
-		core.LookUp(n.core, lookups, replaying, n.clock.Now())
+		n.core.LookUp(lookups, replaying, n.clock.Now())
 		answered = lookups[0].Done
 	case "script":
 		var frozen kv.Basis

@@ -11,7 +11,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/internal/protocol/watch"
@@ -145,7 +144,7 @@ func (s *subscriber) carryOn() {
 			current := n.core.Current(f)
 			if p := n.peer(f.Ensemble); current != 0 && f.Withholds() {
 				w.reach("writes withheld")
-				w.require(p.Keys.HasParts() || p.Committed() != p.Mark || ensemble.HasTickets(p), "%v withholds writes of ensemble %d, where no key is marked or locked", n, f.Ensemble)
+				w.require(p.Keys.HasParts() || p.Committed() != p.Mark || p.HasTickets(), "%v withholds writes of ensemble %d, where no key is marked or locked", n, f.Ensemble)
 			}
 			return current
 		})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/basket"
-	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
@@ -77,7 +76,7 @@ func TestARequestsKeyIsLockedAgainstEveryKindOfAccessUntilItsTicketLapses(t *tes
 			s.require(s.exchange(line).outcome == kv.Undecided, "%s passes the lock", line)
 		}
 		lookups := []table.Lookup{{Keys: []table.Sought{{Key: []byte("b")}}}}
-		core.LookUp(cast[0].core, lookups, replaying, cast[0].clock.Now())
+		cast[0].core.LookUp(lookups, replaying, cast[0].clock.Now())
 		s.require(!lookups[0].Done, "a lookup passes the lock")
 		var frozen kv.Basis
 		cast[0].core.Read(0, new(kv.Txn), opFunc(func(tx *kv.Txn) { frozen = tx.Freeze() }))
@@ -356,7 +355,7 @@ func TestALeaderThatIsDeposedGivesBackTheMemoryOfItsQueueAndItsTickets(t *testin
 		old := cast[0]
 		s.coordinate("CAS.DO c SET a x SET b x", upToTheDecision)
 		s.hear(s.utter(kv.Pass{Place: 1}, wordsOf("SET b y")))
-		s.require(core.Lent(old.core) > 0, "the story needs a place")
+		s.require(old.core.Lent() > 0, "the story needs a place")
 		s.prefer(cast[1])
 		s.successor(old)
 	})

@@ -10,8 +10,8 @@ type Census struct {
 	Keys, Served, ServedKeys, ServedTimers int
 }
 
-// CensusOf may be called on any goroutine. It takes milliseconds, so it locks one peer at a time, and no lane.
-func CensusOf(c *Core) (sum Census) {
+// Census may be called on any goroutine. It takes milliseconds, so it locks one peer at a time, and no lane.
+func (c *Core) Census() (sum Census) {
 	for i := range c.peers {
 		if h := c.peers[i].Load(); h != nil {
 			sum.add(h)

@@ -33,7 +33,7 @@ func (f *feeding) onTrim(r *codec.Reader) {
 }
 
 // TakeAskedTrims may be called on any goroutine.
-func TakeAskedTrims(c *Core) (asked []feeds.Trim) {
+func (c *Core) TakeAskedTrims() (asked []feeds.Trim) {
 	c.feeding.mu.Lock()
 	defer c.feeding.mu.Unlock()
 	asked, c.feeding.asked = c.feeding.asked, nil
@@ -41,7 +41,7 @@ func TakeAskedTrims(c *Core) (asked []feeds.Trim) {
 }
 
 // AskForTrims sends each leader some, and counts as a call of the Core.
-func AskForTrims(c *Core, pleas map[quorum.NodeID][]feeds.Trim) {
+func (c *Core) AskForTrims(pleas map[quorum.NodeID][]feeds.Trim) {
 	c.begin()
 	for _, leader := range slices.Sorted(maps.Keys(pleas)) {
 		c.buf = c.buf[:0]
@@ -56,13 +56,13 @@ func AskForTrims(c *Core, pleas map[quorum.NodeID][]feeds.Trim) {
 func newTips(settings *meta.Cluster) feeds.Tips { return feeds.NewTips(settings.Ensembles) }
 
 // Tips returns the node's. It may be called on any goroutine.
-func Tips(c *Core) feeds.Tips { return c.env.Tips }
+func (c *Core) Tips() feeds.Tips { return c.env.Tips }
 
 // SurveyFeeds looks at what each peer holds of the feeds, or returns nil if there are none, and nothing is left of any.
 // It may be called on any goroutine. It locks one peer at a time, and no lane.
-func SurveyFeeds(c *Core) *feeds.Survey {
+func (c *Core) SurveyFeeds() *feeds.Survey {
 	settings := c.Meta().Cluster
-	if settings.Feeds == "" && FeedBytes(c) == 0 {
+	if settings.Feeds == "" && c.FeedBytes() == 0 {
 		return nil
 	}
 	survey, at := feeds.NewSurvey(settings), c.instant()
@@ -78,7 +78,7 @@ func SurveyFeeds(c *Core) *feeds.Survey {
 }
 
 // FeedBytes returns the memory that all the node's peers have for feeds. It may be called on any goroutine.
-func FeedBytes(c *Core) int64 {
+func (c *Core) FeedBytes() int64 {
 	c.ledger.mu.Lock()
 	defer c.ledger.mu.Unlock()
 	return c.ledger.needs.feeds

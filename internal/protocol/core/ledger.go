@@ -151,7 +151,7 @@ func (g *ledger) start(c *Core, now mono.Time) {
 
 // Lent returns how much of the node's budgets its clients' requests have now. It is zero once they have all ended, and their
 // places and tickets have lapsed. It counts as a call of the Core.
-func Lent(c *Core) int64 {
+func (c *Core) Lent() int64 {
 	c.begin()
 	defer c.end()
 	return c.env.Budgets.Lent() + c.load.Lent()

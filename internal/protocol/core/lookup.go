@@ -11,7 +11,7 @@ import (
 // LookUp answers those of some lookups that it can, in order. They are of one client, and had reached this node by
 // the given time. Each step is taken for all of them before the next, so that their waits for memory overlap.
 // Like Core.Read, it may be called on any goroutine.
-func LookUp(c *Core, lookups []table.Lookup, pass kv.Pass, arrived mono.Time) {
+func (c *Core) LookUp(lookups []table.Lookup, pass kv.Pass, arrived mono.Time) {
 	var room [32]*hosted
 	peers := room[:0]
 	for i := range lookups {

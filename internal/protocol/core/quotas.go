@@ -144,4 +144,4 @@ func (k *bookkeeper) onAnswer(from quorum.NodeID, r *codec.Reader) {
 }
 
 // Statements returns what each user takes, or nothing if that is not being counted. It counts as a call of the Core.
-func Statements(c *Core) []quota.Statement { return c.env.Quotas.Statements() }
+func (c *Core) Statements() []quota.Statement { return c.env.Quotas.Statements() }

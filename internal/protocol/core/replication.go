@@ -137,7 +137,7 @@ func (l *Lane) deliverAck(signers []ensemble.Signer, m *ensemble.AckMessage) {
 	if h == nil {
 		return
 	}
-	if l.alone() && ensemble.NeedsCommonsForAck(&h.Peer) {
+	if l.alone() && h.NeedsCommonsForAck() {
 		signers, ack := append([]ensemble.Signer(nil), signers...), *m
 		l.leftovers = append(l.leftovers, func() { l.deliverAck(signers, &ack) })
 		return

@@ -244,4 +244,4 @@ func (c *Core) RefoundRoot(r root.Refounding, saved func()) error {
 }
 
 // Excluded is gossip.Gossip.Excluded.
-func Excluded(c *Core) bool { return c.gossip.Excluded() }
+func (c *Core) Excluded() bool { return c.gossip.Excluded() }

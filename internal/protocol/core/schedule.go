@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
-	"github.com/brightgate/tutti/internal/protocol/ensemble"
 )
 
 const (
@@ -96,7 +95,7 @@ func (l *Lane) tickPeers() {
 // tickPeer ticks a peer, unless that is for a step of the whole node.
 func (l *Lane) tickPeer(h *hosted) (ticked bool) {
 	h.mu.Lock()
-	if l.interrupted = l.alone() && ensemble.NeedsCommonsForTick(&h.Peer); !l.interrupted {
+	if l.interrupted = l.alone() && h.NeedsCommonsForTick(); !l.interrupted {
 		// If this round is broken off, its rest must not come to the peer again.
 		l.dues[h.seat] = max(h.Tick(), l.env.Now.Add(tickGap))
 		l.step.account(h)

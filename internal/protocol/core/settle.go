@@ -6,7 +6,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
-	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -16,7 +15,7 @@ import (
 type settler struct{ *Core }
 
 func (s settler) chase(h *hosted) {
-	for _, e := range ensemble.TakeOverdue(&h.Peer) {
+	for _, e := range h.TakeOverdue() {
 		if e.IsDoubtfulCommit(h.View.Generation) {
 			continue
 		}
@@ -28,7 +27,7 @@ func (s settler) chase(h *hosted) {
 
 // Doubts returns the ensembles that the node serves, and what they have of attempts whose homes have since given up their data.
 // It counts as a call of the Core.
-func Doubts(c *Core) (served []quorum.EnsembleID, doubts []participant.Orphan) {
+func (c *Core) Doubts() (served []quorum.EnsembleID, doubts []participant.Orphan) {
 	c.begin()
 	defer c.end()
 	state := c.Meta()
@@ -41,7 +40,7 @@ func Doubts(c *Core) (served []quorum.EnsembleID, doubts []participant.Orphan) {
 	for _, h := range c.hosted {
 		h.mu.Lock()
 		_, serving := h.Inspect(c.env.Instant)
-		if entries, all := ensemble.Unsettled(&h.Peer); serving && all && h.id != quorum.Root {
+		if entries, all := h.Unsettled(); serving && all && h.id != quorum.Root {
 			served = append(served, h.id)
 			for _, e := range entries {
 				if attempt := participant.AttemptOf(e); attempt.Generation < generationOf(attempt.Home) {

@@ -100,13 +100,13 @@ func (c *Core) Status() Status {
 
 // Stats returns the node's counters and gauges.
 func (c *Core) Stats() Stats {
-	s := Counters(c)
-	s.Census = CensusOf(c)
+	s := c.Counters()
+	s.Census = c.Census()
 	return s
 }
 
 // Counters is Core.Stats without the Census, and counts as a call of the Core.
-func Counters(c *Core) Stats {
+func (c *Core) Counters() Stats {
 	s := c.stats
 	s.LeaseSentBytes += c.pulse.heart.sentBytes.Load()
 	s.RepairBytes = c.env.RepairedBytes

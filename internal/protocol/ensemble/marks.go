@@ -207,7 +207,7 @@ func (m *markedKeys) search() {
 }
 
 // TakeOverdue returns the committed parts, commits and remnants that their coordinators seem to have abandoned.
-func TakeOverdue(p *Peer) (entries []table.Entry) {
+func (p *Peer) TakeOverdue() (entries []table.Entry) {
 	if p.lead != nil && p.lead.marks != nil {
 		entries, p.lead.marks.overdue = p.lead.marks.overdue, nil
 	}
@@ -215,10 +215,10 @@ func TakeOverdue(p *Peer) (entries []table.Entry) {
 }
 
 // HasTickets reports whether a peer leads, and has any.
-func HasTickets(p *Peer) bool { return p.lead != nil && !p.lead.tickets.IsEmpty() }
+func (p *Peer) HasTickets() bool { return p.lead != nil && !p.lead.tickets.IsEmpty() }
 
 // Unsettled returns the parts, commits and remnants among a peer's keys. It reports false unless the peer leads, and has found them all.
-func Unsettled(p *Peer) (entries []table.Entry, all bool) {
+func (p *Peer) Unsettled() (entries []table.Entry, all bool) {
 	if p.lead == nil || p.lead.marks == nil {
 		return nil, p.lead != nil
 	}

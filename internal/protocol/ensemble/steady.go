@@ -6,10 +6,10 @@ import "github.com/brightgate/tutti/internal/protocol/quorum"
 // ReceiveAck and Tick can. All other calls that change a peer are for steps of the whole node.
 
 // NeedsCommonsForAck reports whether an acknowledgement could end a peer's leadership.
-func NeedsCommonsForAck(p *Peer) bool { return p.lead != nil && p.lead.handover.heir != 0 }
+func (p *Peer) NeedsCommonsForAck() bool { return p.lead != nil && p.lead.handover.heir != 0 }
 
 // NeedsCommonsForTick reports whether a tick could do more than sweep, time requests out, and seal a follower that is late.
-func NeedsCommonsForTick(p *Peer) bool {
+func (p *Peer) NeedsCommonsForTick() bool {
 	l, env := p.lead, p.env
 	if l == nil || p.id == quorum.Root || p.repair != nil || p.View.Changing() || !env.Health.Fit || !l.leased(env.Now) {
 		return true

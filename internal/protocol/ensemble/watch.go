@@ -24,7 +24,7 @@ func (p *Peer) Watch(q *watch.Query) mono.Time {
 		l.feed = p.env.Hub.NewFeed(p.id)
 	}
 	if !q.IsWait() && !l.feed.FollowsParts() {
-		unsettled, all := Unsettled(p)
+		unsettled, all := p.Unsettled()
 		if !all {
 			q.Refuse() // A new leader needs a few ticks to find them.
 			return p.nextWatchedSweep()

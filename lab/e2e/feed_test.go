@@ -317,7 +317,9 @@ func TestAGroupGetsEveryEntryAfterItHasHadTooManyPending(t *testing.T) {
 		}
 	}
 	// Every ensemble then has a position, with nothing pending.
-	write(5000)
+	for written < 5000 {
+		write(1000)
+	}
 	ack(f.read("c", ">", 0))
 	for written < 5000+entries {
 		write(1000)

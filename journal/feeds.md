@@ -97,8 +97,66 @@ Whole orders, from rueidis with five nodes on 16 cores, without a feed and with 
 
 Plain writes of one key cost more, since each becomes three changes: 110,000 a second fell to 88,000 on four cores, and to 80,000 while trimming. Saving the shelf only now and then would spare one of the three, but every reader of it would have to walk the pages.
 
+## Fetching ahead
+
+One consumer went through four round trips in turn: a look at its positions, a fetch, an offer and an acknowledgement. An offer may be out of date anyway, since the home takes only what is next. So while one is at the home, the next is fetched from other ensembles, with no change to the protocol. Those entries cannot wait for the last ones, so the Go client also sends its acknowledgement beside the next offer. It still waits for both before it yields a batch.
+
+These are single runs on four shared cores, in thousands of entries a second. Only the Go client has the second change, so rueidis shows what the first gains alone.
+
+| Reader | Entries in a reply | Before | After |
+|---|--:|--:|--:|
+| Go client | 1,000 | 143 | 216 |
+| Go client | 10,000 | 324 | 535 |
+| rueidis | 1,000 | 100 | 119 |
+| rueidis | 10,000 | 154 | 180 |
+| rueidis, four consumers | 5,000 | 363 | 356 |
+
+What limits the rest:
+
+- **Small batches wait for the disk.** At 500,000 a second, a batch of 1,000 has 2 ms, and one replicated write takes 1.5 before the home has done any work. A stock client needs two in turn. Making several batches pending at once would pass that, but they would be kept from other consumers while one is slow, and a larger batch does the same by choice. It was not built.
+- **rueidis parses an entry in 2.7 µs,** by its profile, which alone caps one consumer at 370,000 a second.
+- **A backlog in a single ensemble gains nothing,** since its next entries may wait for the pending ones.
+
+## What a feed adds to the p99
+
+I had taken the 29% for the host's noise. It is not all noise. These are pairs of 8 s at 3,000 orders a second, each on a new cluster, without a feed and with one. The host was calm in the first three.
+
+| | Pair 1 | Pair 2 | Pair 3 | Pair 4 |
+|---|---|---|---|---|
+| Hold p50, ms | 10.1, 11.1 | 10.0, 11.3 | 9.7, 10.5 | 13.6, 19.6 |
+| Hold p99, ms | 22.3, 21.0 | 18.5, 25.1 | 16.8, 25.1 | 28.2, 50.6 |
+| CPU for a request, µs | 2,124, 2,223 | 2,147, 2,254 | 2,111, 2,230 | 1,986, 1,955 |
+
+The CPU rises by 5% and the p50 by 10% in every calm pair. One stall of 50 ms moves the p99 of so short a run, so its rise is known only roughly. A profile at 400 orders a second has no one part to cut: the gateway's side of the reader is 2.3%, the group's orders 0.9%, answering questions 0.8%, recording 0.6% and the surveys 0.4%. Asking for news half as often would save about 1.5%, and bring the entries' age at the peak to its limit of 100 ms.
+
+## Backups
+
+At first a backup had only the feeds' terms, since a restore undoes what readers have seen, and each must start its copy again anyway. But an auditor that was an hour behind then lost that hour, although the backup's keys reflect it.
+
+| Question | Choice | The other way |
+|---|---|---|
+| When does the error come? | After the backup's last entry. Each position notes that number, and the group counts what is left. | At once, with the old entries left for `SETID 0`. The reader would get all that it had acknowledged too, and cross the gap unawares. |
+| Does it wait for pending entries? | No. They can still be claimed. | A consumer that leaves one failed entry pending would get null for ever. |
+| What of entries that were pending? | The group goes back to its first unacknowledged ones. | Their consumers and their clock belong to the old cluster. |
+| Other numbers of ensembles? | The feed starts empty, with a warning. | Entries would need new ids, and groups new positions. |
+| Fewer nodes? | The newest entries that fit. Pages are sent newest first, so a shelf has no hole wherever they stop. | Trimming afterwards: 200 full nodes restored onto five would not fit in memory meanwhile. |
+
+Two guesses were wrong. I left the catalog to the leaders' usual look at the metadata, and had the restore wait until each had a shelf. But now the restore itself writes shelves, so it waited for nothing, and an independent test lost the first 200 writes of a cluster that was opened at once. The restore now writes the catalogs. And the feeds' terms came from a survey of all nodes before each cut, which would wait for a frozen one. They now come from the cut's own catalogs.
+
+## Pending entries at `>`
+
+A consumer that read its own pending entries page by page, without acknowledging them, had those left out whose keys were in earlier pages. To keep them from being stranded, its next `>` brought all of them again, with no failure anywhere. `NOACK` also took the entries that the same consumer was to acknowledge.
+
+| Option | Verdict |
+|---|---|
+| Let a page pass any earlier entry of the same consumer. | Ids have no order across ensembles, so a program that goes on from a stored id would get a key's entries out of order. A planted bug shows it. |
+| Repeat a key's earlier entries in the page. | It breaks `COUNT`, and a busy key could keep the pages from advancing. |
+| Give `>` only those that were left out. | They are still pending ones. |
+| **Pages that follow each other share the token of their orders.** | Chosen. The home passes an earlier entry only if that token has claimed it. |
+
+Pages that go through different gateways still leave such entries to `0` or to a claim. `>` repeats entries only after a read by id has met an ensemble that was down.
+
 ## What was left out
 
-- **Backups have no entries.** A restore may have other ensembles, and undoes what readers have seen, so every reader must start its copy again whatever is kept. A backup has the feeds' terms, and a restored feed gives each new group an error first, since programs create their groups at every start.
-- **The box office keeps its outbox.** A feed would spare it one delete. But a feed trims and is not in backups, and a sale that never reaches the database is what that example must not have.
+- **The box office keeps its outbox.** A feed would spare it one delete. But a feed trims, and a sale that never reaches the database is what that example must not have.
 - **A user with only some of a feed's keys is refused.** Filtering would let it acknowledge entries that its group's other consumers never see.

@@ -15,3 +15,5 @@ It did not bring back the 4.7 s either, which should need a freeze in the few mi
 **What remains.** Such gaps are still over two seconds. A leader that freezes after it has pinned its keys still costs that cut. And one ensemble without a leader stops all backups. Nobody can say what such an ensemble holds, since its majority may be serving beyond a cut,
 and a backup without it would restore its sold seats as free.
 `operate.TestKnownL32OneEnsembleWithoutALeaderStopsAllBackups` shows that part.
+
+**A partial backup was considered, and not built.** It could name the slots that it lacks. But a basket whose home is among them may be confirmed while its keys in the other slots are still marked, and a restore would release those. So it would also be wrong in the slots that it claims to have, which is why backups are refused while requests wait for `tutti resolve`.

@@ -74,7 +74,7 @@ With nodes, sale and command all on two cores, 256 ensembles and 100 orders a se
 
 ## Twelve million keys
 
-Here the aim is missed. Each row is one run without the rest, with the commands' files in memory.
+Here the aim was missed at first. Each row is one run without the rest, with the commands' files in memory.
 
 | | Calm p99 | Import | Its p99 | Export | Its p99 | Delete | Its p99 | p99 in the 2 s after |
 |---|---|---|---|---|---|---|---|---|
@@ -83,4 +83,29 @@ Here the aim is missed. Each row is one run without the rest, with the commands'
 
 The sale is still slow after the delete has returned, so the orders themselves are not the whole cause. On one node, a delete of 6 million keys shrank the directory from 1,020 to 230 MB, by up to 300 MB at a time, and the filesystem discards freed blocks. So the commit "store: give spare files back a few at a time" removed only about 16 MB at each look. The delete's p99 fell, but not that of the moment after. The import's rose, though the change hardly touches it, and the processors waited 41 s for their host in that run, against 4 s. That proves nothing either way, so the change was taken out again.
 
-Next to try are that limit and the rest, each in turn with the released code on a quiet host, and with a disk for each node. The snapshot that catches up after deletes, and the collections of a heap that shrinks, are the other suspects.
+### The cause
+
+A run on a calm host set each stall of the sale beside the nodes' collections and the disk's counters, every 50 ms.
+
+| | Length | p50 | p99 | Holds over 30 ms | Collections | Discarded |
+|---|--:|--:|--:|--:|--:|--:|
+| Calm | 5 s | 8 ms | 19 ms | 33, in one stall | 5 | 5 MB/s |
+| Import | 76 s | 9 ms | 19 ms | 32, in one stall | 247 | 12 MB/s |
+| Delete | 32 s | 12 ms | 57 ms | 1,816, in 19 stalls | 204 | 284 MB/s |
+| After it | 3 s | 8 ms | 104 ms | 991, in 7 stalls | 3 | 268 MB/s |
+
+So the import is harmless, and its 102 ms had been the host. In each of the 15 worst stalls the filesystem was discarding 400 to 3,000 MB a second, and only three met a collection. A stall lasted about a millisecond for each megabyte. The collections, the tables' growth, the snapshot and the command's pace were all wrong guesses. A trial of removals on another machine's disk showed almost no stall, and nearly made me drop the right one.
+
+That also explains why the first limit failed. The five nodes had started together, so their looks fell together, and five times 16 MB is the 87 ms that it left. A store now removes 8 MiB of written segments at a time, at random moments about a second apart, unless its disk is short of room. On one node, the most that a delete of 6 million keys removed within 100 ms fell from 144 MiB to 12. The price is that a gigabyte takes two minutes to come back.
+
+## A loss of data during a job
+
+An independent test gave up one cell's data during an import. Those ensembles came back without the closure, so half the sold seats read as free. If ensemble 0 was among them, a backup took the half show for whole. And an old copy's closure of a job that was long over could be removed only by deleting the show. I had counted on closures going wherever the keys go, and they do: they are lost with them.
+
+| Option | Verdict |
+|---|---|
+| Keep jobs in the root as well. | The root can be lost in the same way, and jobs would fail while it is down. |
+| Close everywhere whatever is closed anywhere. | An old copy would stop a show that has been selling for weeks, and a second run would revive its released holds. |
+| **Go by the ensembles that kept their data, before the others open.** | Chosen. Keys change only while all are closed, so one sound ensemble that is open shows that the job was not half done. |
+
+A backup judges by the same function. A test stops three jobs at every step, and sends every set of ensembles back to every earlier one. If every sound ensemble is down when the others are opened, nothing shows that there was a job, and the restarted ones are like any that have lost keys.

@@ -120,7 +120,7 @@ func (c *Command) asOnStream() *Command {
 	if c.Name != "xgroup" {
 		spec.Writes, spec.Keys = c.Name != "xpending", command.Keys{First: 1, Last: 1, Step: 1}
 	}
-	return &Command{Spec: &spec}
+	return &Command{Spec: &spec, OnKeys: true}
 }
 
 func (c *Command) hasMovableKeys() bool { return c.Keys.Counted || c.Name == "xreadgroup" }

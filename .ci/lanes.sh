@@ -84,7 +84,7 @@ finish() {
 	while ((${#name_of[@]})); do reap; done
 	go run ./lab/verdict "$@" "$logs"/*.json || fail
 	((${#failed[@]} == 0)) || fail
-	rm -r "$logs"
+	[[ ${KEEP-} ]] || rm -r "$logs"
 	echo "Passed in $SECONDS s on $all_cores cores."
 }
 
@@ -95,6 +95,12 @@ fail() {
 	done
 	echo "FAILED after $SECONDS s. The logs are in $logs."
 	exit 1
+}
+
+# spare_time THREADS lets this lane run only where a core is idle. The kernel stops it as soon as another lane wants that core.
+spare_time() {
+	chrt --idle --pid 0 $BASHPID
+	export GOMAXPROCS=$(($1 < all_cores ? $1 : all_cores))
 }
 
 # offline COMMAND... runs it in a network namespace of its own. It needs ip, and the modules that download fetches.

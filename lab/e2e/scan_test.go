@@ -24,14 +24,18 @@ func TestAScanFindsEveryKeyOnceWhileLeadersChange(t *testing.T) {
 	devtest.Must(t, err)
 	defer own.Close()
 	again := func(try func() error) { devtest.Must(t, devcluster.Until(ctx, 50*time.Millisecond, try)) }
-	again(func() error {
-		load := stock.Pipeline()
-		for i := range keys {
-			load.Set(ctx, fmt.Sprint("seat", i), "sold", 0)
-		}
-		_, err := load.Exec(ctx)
-		return err
-	})
+	// Slow nodes would refuse the end of one pipeline of all the keys as late, however often it was sent.
+	const batch = 100
+	for first := 0; first < keys; first += batch {
+		again(func() error {
+			load := stock.Pipeline()
+			for i := range batch {
+				load.Set(ctx, fmt.Sprint("seat", first+i), "sold", 0)
+			}
+			_, err := load.Exec(ctx)
+			return err
+		})
+	}
 
 	throughGateway := func(yield func(string, error) bool) {
 		for cursor, first := uint64(0), true; first || cursor != 0; first = false {

@@ -32,6 +32,20 @@ func (s secured) do(c *redis.Client, format string, args ...any) *redis.Cmd {
 	return c.Do(s.ctx, words...)
 }
 
+// undecided reports whether an error is that of an outage, which says nothing of a user's limits.
+func undecided(err error) bool {
+	return redis.HasErrorPrefix(err, "NOTAPPLIED") || redis.HasErrorPrefix(err, "TIMEOUT")
+}
+
+// insist is do for a command that is safe to send again, as the manual tells a client to after such an error.
+func (s secured) insist(c *redis.Client, format string, args ...any) *redis.Cmd {
+	for {
+		if reply := s.do(c, format, args...); !undecided(reply.Err()) || !wait.For(s.ctx, 50*time.Millisecond) {
+			return reply
+		}
+	}
+}
+
 func (s secured) mustApply(c *redis.Client, format string, args ...any) {
 	s.t.Helper()
 	if reply, err := s.do(c, "CAS.DO "+format, args...).Int64Slice(); err != nil || reply[0] != 1 {
@@ -48,9 +62,13 @@ func (s secured) fill(c *redis.Client, prefix string) (stored int, refusal error
 		}
 		replies, _ := pipe.Exec(s.ctx)
 		for _, reply := range replies {
-			if err := reply.Err(); err == nil {
+			err := reply.Err()
+			if undecided(err) {
+				err = s.insist(c, "SET %s %s", reply.Args()[1:]...).Err()
+			}
+			if err == nil {
 				stored++
-			} else if !redis.HasErrorPrefix(err, "NOTAPPLIED") {
+			} else {
 				refusal = err
 			}
 		}
@@ -91,9 +109,9 @@ func TestASellerAtItsMemoryLimitStillEndsItsOrders(t *testing.T) {
 	}
 	// That leaves it over the limit whatever the payments free.
 	s.run("user set big --max-memory 3MiB")
-	wantError(t, s.do(big, "CAS.DO big:r SET big:{7}new held PX 600000 SET big:{9}new held PX 600000").Err(), "--max-memory of 3 MiB")
-	wantError(t, s.do(big, "EVAL return(redis.call('SET',KEYS[1],1)) 1 big:script").Err(), "--max-memory of 3 MiB")
-	wantError(t, s.do(big, "MSET big:{7}new 1 big:{9}new 1").Err(), "--max-memory of 3 MiB")
+	wantError(t, s.insist(big, "CAS.DO big:r SET big:{7}new held PX 600000 SET big:{9}new held PX 600000").Err(), "--max-memory of 3 MiB")
+	wantError(t, s.insist(big, "EVAL return(redis.call('SET',KEYS[1],1)) 1 big:script").Err(), "--max-memory of 3 MiB")
+	wantError(t, s.insist(big, "MSET big:{7}new 1 big:{9}new 1").Err(), "--max-memory of 3 MiB")
 	if n, err := big.Exists(s.ctx, "big:{7}new", "big:{9}new", "big:r").Result(); n != 0 || err != nil {
 		t.Errorf("refused requests have left %d keys, %v", n, err)
 	}

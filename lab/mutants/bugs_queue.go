@@ -45,6 +45,8 @@ var queueBugs = []mutant{
 			{"protocol/kv", "p.readAsOf(tx, e, t)", "p.readAsOf(tx, e, asOf(tx, t))"}}},
 	{"queue-lets-sweeps-trickle", "so does the sweep of a watched ensemble",
 		[]edit{{"protocol/ensemble", " || x.yieldsToTakers() {", " {"}}},
+	{"queue-forgets-takers-at-gateways", "a sold-out pool is swept whenever no taker waits at its leader",
+		[]edit{{"protocol/ensemble", "return x.lead.peer.env.Now < x.soldOutUntil", "return x.lead.marks.queueOrNil().HasTakers()"}}},
 	{"queue-puts-sweeps-off-for-long", "takers keep subscribers from hearing of an expiry within 100 ms",
 		[]edit{{"protocol/ensemble", "!x.horizon.Ends(e) && l.feed.HearsOfEnd(e)", "len(e.Key) == 0"}}},
 	{"queue-ends-rounds-by-a-timer", "where commits are slow, releases go in the middle of every round",

@@ -32,6 +32,21 @@ func TestAShopOnOneConnection(t *testing.T) {
 	})
 }
 
+// The losers of a wave wait at their gateway, so their pool's leader often sees no taker. Were it to sweep then, the holds that end
+// would come back one by one, and each would have all the losers check again.
+func TestHoldsThatEndComeBackTogetherForOneConnection(t *testing.T) {
+	t.Parallel()
+	const commit = 20 * ms
+	p := calm(3, 3)
+	p.ensembles, p.syncTime, p.latency, p.lease = 64, commit, ms/4, admin.DefaultLease
+	tell(t, p, func(s *story) {
+		s.settle()
+		shop := &shop{pipeline: &pipeline{story: s, prompt: true, faults: true, caller: &caller{w: s.world, pass: replaying, findsRoom: true, patience: 200 * ms}}}
+		_, after := shop.sell(4800, 1200)
+		s.require(after < 28*commit, "the p99 is %v after the hottest show sells out", after)
+	})
+}
+
 // Three connections share the sale, as after the loss of the nearest zone on the bad day.
 func TestKnownL90PipelinedOrdersFallBehindAtADistantSoldOutPool(t *testing.T) {
 	t.Parallel()

@@ -19,7 +19,9 @@ import (
 // are swept as they expire, which costs no more writes than the reads would have made.
 const (
 	promptFor = time.Minute
-	// While takers wait, a sweep is prompt only for a subscriber's sake. The leader looks for such a key every so often,
+	// Most takers wait at their gateways, where the leader cannot see them. So a pool counts as sold out for a while after each that finds too few.
+	soldOutFor = time.Second
+	// While a pool is sold out, a sweep is prompt only for a subscriber's sake. The leader looks for such a key every so often,
 	// since an expiry must wake a subscriber within 100 ms. It gives up, and sweeps, after mostLookedAt others.
 	lookEvery, mostLookedAt = 40 * time.Millisecond, 4096
 
@@ -60,6 +62,8 @@ type sweeping struct {
 	cursor int
 	// promptUntil is how long expired keys are swept without delay.
 	promptUntil mono.Time
+	// soldOutUntil is soldOutFor after a take has last found too few.
+	soldOutUntil mono.Time
 	// lookAt is when the leader next looks for a due key that has a subscriber.
 	lookAt mono.Time
 	// passingAdvanceAt is when a sweep in a watched ensemble last advanced the horizon without need.
@@ -102,7 +106,7 @@ func (x *expiring) nextSweep() mono.Time {
 	due := x.firstDue()
 	switch {
 	case due == mono.Never:
-	case l.marks.queueOrNil().HasTakers():
+	case x.isSoldOut():
 		due = min(max(due.Add(lookEvery), x.lookAt), x.bulkSweepAfter(due))
 	case l.peer.env.Now >= x.promptUntil && !l.feed.Wanted():
 		due = x.bulkSweepAfter(due)
@@ -116,11 +120,20 @@ func (x *expiring) bulkSweepAfter(due mono.Time) mono.Time {
 	return due.Add(time.Duration(500_000+uint32(x.lead.peer.id)*0x9e3779b9>>12) * time.Microsecond)
 }
 
+// noteTakes follows the run of each request.
+func (x *expiring) noteTakes(tx *kv.Txn, now mono.Time) {
+	if tx.FoundTooFew() {
+		x.soldOutUntil = now.Add(soldOutFor)
+	}
+}
+
+func (x *expiring) isSoldOut() bool { return x.lead.peer.env.Now < x.soldOutUntil }
+
 // yieldsToTakers reports whether a sweep that is due can wait after all. It would give units back in the middle of a round (kv/soldout.go).
 func (x *expiring) yieldsToTakers() bool {
 	l := x.lead
 	p := l.peer
-	if !l.marks.queueOrNil().HasTakers() || x.cursor != 0 || p.env.Now >= x.bulkSweepAfter(x.firstDue()) {
+	if !x.isSoldOut() || x.cursor != 0 || p.env.Now >= x.bulkSweepAfter(x.firstDue()) {
 		return false
 	}
 	x.lookAt = p.env.Now.Add(lookEvery)

@@ -73,6 +73,7 @@ func (p *Peer) Read(at Instant, tx *kv.Txn, op kv.Op) bool {
 	}
 	tx.Begin(basis)
 	op.Run(tx)
+	p.lead.expiry.noteTakes(tx, now)
 	if !tx.Valid() || tx.Queues() || tx.HandlesTicket() || len(tx.Changes()) > 0 || tx.Depends() > p.lead.committed {
 		return false
 	}
@@ -175,6 +176,7 @@ func (q *queue) start(w waiter) bool {
 		q.finish(w, kv.PrefixClosed, 0)
 		return true
 	}
+	l.expiry.noteTakes(tx, env.Now)
 	if l.marksBlock(&w, tx) {
 		return l.marks.hold(w, tx)
 	}

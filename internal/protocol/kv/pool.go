@@ -128,6 +128,7 @@ func (ps Pools) Take(poolKey, key []byte, amount int64, limit basket.Limit, time
 func (p *pool) grant(claim []byte, amount int64, limit basket.Limit) (left int64, granted bool) {
 	most := p.most(limit)
 	if left = most - p.used() - amount; left < 0 {
+		p.tx.foundTooFew = p.tx.foundTooFew || p.lasting
 		if left+p.mayReturn() >= 0 {
 			p.tx.blockTake(p.key, amount)
 		}

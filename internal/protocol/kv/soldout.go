@@ -15,7 +15,7 @@ import (
 //   - A taker goes by the time at which its request began, and a change that shows no sums by the horizon. So claims end only when
 //     the turn comes of a taker for whom they are due, or somebody else looks.
 //   - The leader puts off the requests that would delete one of the pool's claims, until no taker waits or claims have ended anyway.
-//   - It puts off its sweeps too, unless a subscriber is to hear of a key that is due.
+//   - It puts off its sweeps too, for as long as takes keep finding too few, unless a subscriber is to hear of a key that is due.
 //
 // So it is the takers' progress that ends a round, however long a commit takes, and not a timer.
 
@@ -52,6 +52,9 @@ func (q *Queue) isTaker(tx *Txn) bool {
 
 // Refills reports whether the run would give units back to a pool at which takers wait.
 func (tx *Txn) Refills() bool { return tx.refills && !tx.blocked && len(tx.changes) > 0 }
+
+// FoundTooFew reports whether the run has asked a pool that POOL.SET made for more than it has free.
+func (tx *Txn) FoundTooFew() bool { return tx.foundTooFew }
 
 // isCrowdedOut reports whether a step would be one more taker in a line that is full. Those in line renew their places
 // in all their slots, and if there were thousands, that would leave no time for the few who can get units.

@@ -24,8 +24,8 @@ type queuing struct {
 	needs    []need
 	// awaits is for how long the step would rather be kept than answered.
 	awaits time.Duration
-	// refills is for Refills.
-	refills bool
+	// refills is for Refills, and foundTooFew for FoundTooFew.
+	refills, foundTooFew bool
 	// behindAt is the first key at which another is ahead of the step.
 	behindAt []byte
 	// keysInLine are those that the run has used, and that others wait for.

@@ -43,7 +43,9 @@ A basket guards what it writes, and the second unconditional hold would then hav
 | A hidden entry beside the hold | Every write of a timed key must look for one, and marks and restores must learn of it. |
 | **A form that wraps the value** | Marks, repairs and backups carry it unchanged. Reads of such a hold miss the shortest path. |
 
-In one slot the sum is exact. Across slots, the room is freed on the seat's nodes and needed on the outbox's. Naming the future key in the hold would be exact there too, but the hold would then span its payment's slots, and cost as many more writes. Instead the other nodes lend the room from their margin, which is an eighth of the limit. Holds and outboxes are spread alike, so each node frees about as much as it lends. That is not so if all outbox keys share one tag in a cluster of many cells: those nodes then fill their margin, and refuse.
+In one slot the sum is exact. Across slots, the room is freed on the seat's nodes and needed on the outbox's. Naming the future key in the hold would be exact there too, but the hold would then span its payment's slots, and cost as many more writes. Instead the other nodes lend the room from their margin, which is 16 MiB. Holds and outboxes are spread alike, so each node frees about as much as it lends. That is not so if all outbox keys share one tag in a cluster of many cells: those nodes then fill their margin, and refuse.
+An independent test found the mirror case too: with 30,000 holds under one tag and two full cells, 7,317 payments were refused. And since a payment within its credit passes its user's share, one seller filled the other cell, and 42 of a small seller's 100 holds were refused.
+That is L91. An exact promise would need every node to keep room for all the reserves in the cluster, or each hold to name its payment's keys. Judging a payment by its user's share would refuse reserved payments in the usual case, where all keys are spread.
 
 A credit is sent only after a part has been turned away, so a cluster with room pays nothing for it.
 

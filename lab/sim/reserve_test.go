@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func TestAFullClusterHasRoomForThePaymentsThatHoldsHaveReservedAndNoMore(t *testing.T) {
@@ -56,4 +58,38 @@ func TestAPaymentWhoseHoldIsBusyStillHasItsReserve(t *testing.T) {
 		s.require(fate == basket.Answered && result.Applied(), "the payment ends with %v, %+v", fate, result)
 		giveRoom(room.Plenty, cast...)
 	})
+}
+
+// The holds' room is in one cell, and the payments need it in another.
+func TestKnownL91ReservedPaymentsOutgrowAnotherCell(t *testing.T) {
+	t.Parallel()
+	p := calm(6, 3)
+	p.memoryLimit = 48 << 20
+	var failure error
+	onStageWith(t, p, 3, func(s *story, cast []*node) {
+		s.move(1, s.nodes[3:]...)
+		const holds = 24
+		for n := range holds {
+			hold := fmt.Sprintf("CAS.DO {a}hold%d SET {a}seat%[1]d held PX 3600000 RESERVE 1048576", n)
+			s.require(s.exchange(hold).outcome == kv.Done, "hold %d is refused", n)
+			s.pass(s.lease)
+		}
+		fillers := 0
+		for ; s.exchange(fmt.Sprintf("SET {b}filler%d %s", fillers, strings.Repeat("x", 1000000))).outcome != kv.Full; fillers++ {
+			s.require(fillers < 1000, "the other cell never fills")
+			s.pass(s.lease / 4)
+		}
+		for n := 0; n < holds && failure == nil; n++ {
+			c, goOn := s.coordinate(fmt.Sprintf("CAS.DO {a}pay%d IFEQ {a}seat%[1]d held SET {a}seat%[1]d sold SET {b}outbox%[1]d %s", n, strings.Repeat("x", 1000000)), 0)
+			goOn(4 * stepsInAll)
+			if result, fate, _ := c.Outcome(); fate != basket.Answered || !result.Applied() {
+				s.require(n > 0, "even the first payment is refused")
+				failure = fmt.Errorf("payment %d is refused", n)
+			}
+		}
+		for n := range fillers {
+			s.exchange(fmt.Sprint("DEL {b}filler", n))
+		}
+	})
+	knownbug.Expect(t, "L91", failure)
 }

@@ -36,8 +36,8 @@ type conductor struct {
 	// underWay counts the steps, and trouble is why the last of those that matter to the call has failed.
 	underWay int
 	trouble  error
-	// paused is set once it has waited for another request, and rerouted once a step's leader has been replaced.
-	paused, rerouted bool
+	// metRival is set once it has waited for another request, paused once a step has been turned down, and rerouted once a step's leader has been replaced.
+	metRival, paused, rerouted bool
 	// over is nil until somebody waits for it to be closed, after the last step.
 	over chan struct{}
 }
@@ -94,6 +94,9 @@ func (d *conductor) review(b *batch) {
 		d.mu.Unlock()
 	} else {
 		d.renewAt = max(d.renewAt+basket.RenewEvery, b.now+basket.RenewEvery/2)
+		if !d.metRival {
+			d.client.conductors.queue.noteRenewal(d, b.now)
+		}
 		isStuck := d.client.meetsOutage(call.named.request, b.now, basket.RenewEvery/2)
 		if d.advance(b, (*basket.Coordinator).Renew); isStuck {
 			d.client.conductors.queue.leave(b, d, troubled)
@@ -164,7 +167,7 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 		}
 	}
 	for i := range steps {
-		d.paused = d.paused || steps[i].After > 0 || steps[i].Waits
+		d.metRival = d.metRival || steps[i].After > 0 || steps[i].Waits
 	}
 	how := d.passage(ends)
 	var err error
@@ -199,7 +202,7 @@ func (d *conductor) passage(ends bool) passage {
 	switch {
 	case d.rerouted:
 		return rerouted
-	case !ends || d.paused || d.trouble != nil:
+	case !ends || d.metRival || d.paused || d.trouble != nil:
 		return troubled
 	}
 	return smooth

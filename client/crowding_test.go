@@ -53,20 +53,58 @@ func TestCrowdedNodesGetFewBasketsThoughNoneEnds(t *testing.T) {
 	}
 }
 
-func TestOnlyAWindowThatIsInUseAndSlowGivesWay(t *testing.T) {
-	for _, c := range []struct {
-		inside  int
-		crowded float64
-		want    int
-	}{{firstWindow, 1, firstWindow * 3 / 4}, {firstWindow, 0.5, firstWindow * 7 / 8}, {firstWindow, 0.2, firstWindow}, {firstWindow / 4, 1, firstWindow}} {
+func TestAWindowGivesWayByItsUseAndItsBasketsAge(t *testing.T) {
+	const modest = firstWindow / 4
+	for name, c := range map[string]struct {
+		inside     int
+		crowded    float64
+		age, floor time.Duration
+		want       int
+		isCrowded  bool
+	}{
+		"full":                        {firstWindow, 1, 100 * ms, never, firstWindow * 3 / 4, true},
+		"full, and half are crowded":  {firstWindow, 0.5, 100 * ms, never, firstWindow * 7 / 8, true},
+		"full, and a few are crowded": {firstWindow, 0.2, 100 * ms, never, firstWindow, true},
+		"old, but not crowded":        {firstWindow, 0.05, time.Second, never, firstWindow, false},
+		"modest":                      {modest, 1, 100 * ms, never, firstWindow, true},
+		"modest, and old":             {modest, 1, 200 * ms, never, modest * 3 / 4, true},
+		"modest, and distant":         {modest, 1, 200 * ms, 150 * ms, firstWindow, true},
+		"distant, and stale":          {modest, 1, staleAfter, 300 * ms, modest * 3 / 4, true},
+		"one of a great many":         {1, 1, 200 * ms, never, leastCrowdedWindow, true},
+	} {
 		w := newWindow(new(Options{}.withDefaults()))
-		w.inside = c.inside
-		if w.giveWay(time.Second, c.crowded); w.size != c.want || w.isCrowded(time.Second) != (c.want < firstWindow) {
-			t.Errorf("%+v: the size is %d", c, w.size)
+		w.inside, w.floor = c.inside, c.floor
+		period := &crowding{share: c.crowded}
+		for range 3 { // Only the first counts.
+			w.giveWay(time.Second, period, c.age)
 		}
-		w.size, w.began, w.mean = firstWindow, time.Second, 20*ms
-		if w.giveWay(time.Second+20*ms, c.crowded); w.size != firstWindow {
-			t.Errorf("%+v: the size is %d, although baskets are quick", c, w.size)
+		if w.size != c.want || w.isCrowded(time.Second) != c.isCrowded {
+			t.Errorf("%s: the size is %d, and not %d; crowded: %t", name, w.size, c.want, w.isCrowded(time.Second))
 		}
 	}
+}
+
+// Baskets come too slowly to fill the first window, and none ends. Were the client to go on starting them, so would a hundred like it.
+func TestAModestClientStartsFewBasketsWhileNoneEnds(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{Timeout: 10 * time.Second})
+		f.with(func() {
+			for _, n := range f.nodes {
+				n.crowded, n.script = true, func(args []string) string {
+					return map[bool]string{true: "-TRYAGAIN the node is overloaded"}[args[0] == "tutti.open"]
+				}
+			}
+		})
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for range 300 {
+			callers.Go(func() { c.Do(t.Context(), "MSET", "a", "1", "b", "2") })
+			time.Sleep(10 * ms)
+		}
+		c.conductors.mu.Lock()
+		defer c.conductors.mu.Unlock()
+		if underWay := len(c.conductors.all); underWay > leastWindow {
+			t.Errorf("%d are under way", underWay)
+		}
+	})
 }

@@ -59,7 +59,7 @@ func (q *spanQueue) refuseLastHold(s *sweeper) bool {
 }
 
 func (q *spanQueue) admit(d *conductor, now instant) (admitted bool) {
-	q.window.giveWay(now, q.crowding.take(now))
+	q.crowding.update(now)
 	d.pass, admitted = q.window.enter(now, d.began, d.deadline)
 	return admitted
 }
@@ -91,6 +91,15 @@ func (q *spanQueue) takeEnded(now instant) (ended []*Call) {
 		return over
 	})
 	return ended
+}
+
+// noteRenewal is for a request that is taking long.
+func (q *spanQueue) noteRenewal(d *conductor, now instant) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.crowding.update(now); d.pass.met > 0 {
+		q.window.giveWay(now, &q.crowding, now-d.pass.at)
+	}
 }
 
 // isCrowded is that of the window.

@@ -220,9 +220,9 @@ func (w *window) resize() {
 		}
 	}
 	if fits := int(rate * float64(w.target)); mean <= w.target {
-		w.size = max(w.size, fits, leastWindow)
+		w.size = max(w.size, fits, w.least())
 	} else if wasFull {
-		w.size = max(min(w.size, fits), w.size/2, leastWindow)
+		w.size = max(min(w.size, fits), w.size/2, w.least())
 	}
 }
 
@@ -233,7 +233,7 @@ func (w *window) goesOnHalving(mean time.Duration) bool {
 	}
 	isAsBefore := (mean - w.floor).Abs() < w.floor/8
 	if mean < w.unhalved*7/8 && mean > 2*w.slack && !isAsBefore {
-		w.halvedFor, w.unhalved, w.size = 2, mean, max(w.size/2, leastWindow)
+		w.halvedFor, w.unhalved, w.size = 2, mean, max(w.size/2, w.least())
 		w.setFloor(min(w.floor, mean))
 		return true
 	}

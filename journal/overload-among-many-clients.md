@@ -43,6 +43,37 @@ With 24 clients that still collapsed. Their first windows let in 3,000 baskets, 
 
 So the order at the lanes gains nothing for certain here, and nor did it with one ensemble. It is for a hot leader in a large fleet, whose replies are too few to shrink anybody's window.
 
+## Clients that are all modest
+
+The runs above gave each client a third of the capacity or more. With 24 or 100 clients that shared only three times the capacity, sales still **fell to nothing within two seconds,** and stayed there.
+We had listed that as a fault of the least window, which was 16. Lowering it changed nothing. A log of all the windows together showed 5,000 to 18,000 baskets under way, of which under 1,000 had a place in a window.
+
+1. No window was half full when the trouble began, so none gave way, and none counted as crowded.
+2. A client that is not crowded takes an ensemble that is 50 ms late for one that is down. It lets that ensemble's baskets out of the window, which therefore never fills.
+3. Only 15 to 30% of the replies said "crowded", even while a read took 500 ms. A connection that takes less than its share never waits for a turn.
+
+Five nodes had two cores, and 5,000 orders a second were offered for 12 s. One client wins about 1,750 a second there. Each row adds a change, and has one or two runs on a busy machine.
+
+| Orders paid for, in all | 24 clients | 100 |
+|---|--:|--:|
+| Before | 34 | 0 |
+| The least window is 2 while the nodes are crowded | 49 | 1 |
+| A modest window gives way too, once its answers take 200 ms. The node also measures Go's run queue | 13,100 | 21; 7,000 |
+| The node measures that through a pipe instead | | 4,300 |
+| It measures nothing new, and a reply of "late" counts as crowded | 13,700 | 4 |
+| A tenth of the replies is enough to see no outage | | 6,600 |
+| A window goes by the age of baskets that have not ended | 13,900 | 8,400 |
+| **It does so before it lets any out** | 15,700 | 10,700 |
+
+**Our wrong guess** was that requests waited unseen in the run queue. Both probes found under 20 ms there while reads took 130, so we removed them.
+The fourth and fifth rows differ by chance: a collapse either begins in the first half second or it does not. Only the last two rows prevent that, since in a collapse no basket ends, and no answer has a time.
+
+So the rule is now for each basket that needs renewing and has waited for no rival. If over a tenth of the replies are crowded, the client sees no outage. If the basket is over 200 ms old, and twice the floor, the window shrinks to what is under way, and then by up to a quarter.
+
+    go test ./lab/e2e -run '^$' -bench OverloadOfOrders -benchtime 1x
+
+100 clients still sell only half of what one does, and 24 three quarters. We infer that this is the cost of their small packets. About 3% of their payments are refused at first, and must be sent again.
+
 ## Limits
 
 The signal knows nothing of queues at followers or disks, so the window still measures its floor as before. Commands of one slot do not heed it.

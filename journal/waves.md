@@ -60,6 +60,27 @@ A burst now also counts the takes that are settled but unanswered towards its 16
 
 Our first runs showed 20 ms before the sell-out, and no gain from anything. The test's gateway was late for one verdict in twenty, by up to seven commits, which is right for finding bugs and wrong for timing.
 
+## Holds that end during a wave
+
+A trace with 24 orders in each commit showed a further cause. Once holds began to end, the takes of a wave won one by one, a commit apart, and each had all the losers check again.
+The leader put its sweeps off only while a taker had a place there. But a wave's losers wait at their gateway, so between two of their checks it swept, and one more unit came back.
+**A pool now counts as sold out for a second after any take has found too few.**
+
+These are the p99 after the sell-out in ms, on three to five streams of random numbers. The first column is `TestHoldsThatEndComeBackTogetherForOneConnection`, which `-stream` varies.
+
+| Median (range) | One connection, 1,200 a second, commits of 20 ms | 16 connections | Three, 600 a second, commits of 60 ms |
+|---|--:|--:|--:|
+| Before | 737 (635–783) | 739 (596–749) | 2,232 (2,115–3,433) |
+| **Sweeps wait while the pool is sold out** | 398 (342–474) | 769 (602–780) | 2,085 (1,685–3,041) |
+| Also, the gateway adds its own marked units back to what a check has found | 599 (359–674) | 698 (633–876) | 2,130 (1,981–2,769) |
+| Also, a take may be 10 s old and not 1 | the same | the same | the same |
+
+We expected more from the second idea, since counting marked units twice lets only half of the remaining takes start in each commit. It did shorten the moment of the sell-out, from 171 ms to 66 at worst.
+But the estimate then errs upwards, and a take too many costs three commits where one too few costs one. Neither of the last two was kept.
+
+Several connections gain nothing. Each believes that all the units are its own, and they give way to each other for up to a dozen rounds. Only the pool's leader could put them in one order,
+and that is the design in which [the pool's ensemble decides](rounds-at-a-sold-out-pool.md#only-reasoned-about).
+
 ## What limits it
 
 A loser that comes just behind a release waits for that release's two commits, for the two of the take that it serves, and for its own. The release first waits for the wave before it. That is nine or ten commits where a winner needs two,

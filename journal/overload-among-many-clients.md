@@ -72,6 +72,9 @@ So the rule is now for each basket that needs renewing and has waited for no riv
 
     go test ./lab/e2e -run '^$' -bench OverloadOfOrders -benchtime 1x
 
+It costs a single client nothing that we could measure. In three runs in turn, rueidis won 6,035 (5,950–6,223) orders a second at its peak before, and 6,005 (6,002–6,136) after.
+On the far bad day the peak was 5,006 (4,755–5,473) and then 5,331 (5,246–5,371), and a lost zone's longest wait was 427 ms (359–1,398) and then 440 (418–612).
+
 100 clients still sell only half of what one does, and 24 three quarters. We infer that this is the cost of their small packets. About 3% of their payments are refused at first, and must be sent again.
 
 ## Limits

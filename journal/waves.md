@@ -75,6 +75,9 @@ These are the p99 after the sell-out in ms, on three to five streams of random n
 | Also, the gateway adds its own marked units back to what a check has found | 599 (359–674) | 698 (633–876) | 2,130 (1,981–2,769) |
 | Also, a take may be 10 s old and not 1 | the same | the same | the same |
 
+Real processes gained far more, since a seat map makes every sweep prompt. With rueidis at its defaults and 4,800 orders a second for 8 s, three runs in turn on a quiet machine had
+a p99 of **438, 1,087 and 723 ms before, and 106, 85 and 100 after.** They won 2,809 to 2,973 orders a second before, and 3,071 to 3,080 after.
+
 We expected more from the second idea, since counting marked units twice lets only half of the remaining takes start in each commit. It did shorten the moment of the sell-out, from 171 ms to 66 at worst.
 But the estimate then errs upwards, and a take too many costs three commits where one too few costs one. Neither of the last two was kept.
 

@@ -463,3 +463,25 @@ func TestTakersPutASweepOffOnlyBrieflyHoweverSlowTheDisks(t *testing.T) {
 		s.require(!isStored(), "the hold has not been swept 50 ms after its time")
 	})
 }
+
+// A pool's subscribers hear of a claim's end only by its sweep, even if somebody else has ended it.
+func TestAWatchedPoolsClaimIsSweptPromptlyBesideASoldOutPool(t *testing.T) {
+	t.Parallel()
+	tell(t, calm(3, 3), func(s *story) {
+		s.settle()
+		s.watchRow()
+		s.exchange("POOL.SET {b}pool 5")
+		s.exchange("POOL.SET {b}empty 0")
+		s.exchange("POOL.TAKE {b}empty {b}loser 1")
+		s.exchange("POOL.TAKE {b}pool {b}claim 1 PX 200")
+		isStored := func() bool {
+			_, stored := s.leader(0).peer(0).Keys.Get([]byte("{b}claim"))
+			return stored
+		}
+		s.pass(210 * ms)
+		s.exchange("POOL.GET {b}pool")
+		s.require(isStored(), "the story needs a claim that has ended, and is not swept")
+		s.pass(50 * ms)
+		s.require(!isStored(), "the claim has not been swept 60 ms after its time")
+	})
+}

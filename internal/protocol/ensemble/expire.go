@@ -140,9 +140,10 @@ func (x *expiring) yieldsToTakers() bool {
 	if !l.feed.Wanted() {
 		return true
 	}
+	// That includes keys that have ended already, since only the sweep of a claim tells its pool's subscribers.
 	basis, looked := l.basis(p.env.Instant), 0
 	for e := range p.Keys.Due(basis.EndsUpTo()) {
-		if looked++; looked > mostLookedAt || !x.horizon.Ends(e) && l.feed.HearsOfEnd(e) {
+		if looked++; looked > mostLookedAt || l.feed.HearsOfEnd(e) {
 			x.lookAt = 0
 			return false
 		}

@@ -24,6 +24,8 @@ Three examples went, with five tests of their special cases. The audit's story o
 
 These were rejected by reasoning, and only the last column was run. The two with timers share a flaw, so a test abandons every hold on the page, and compares all keys before and after. No recipe showed a bug in the product.
 
+An independent check found no double sale in them, but the one variant that was only described, a gift, was always refused. It is now a tested command too. The check also saw that the buyer's key lay under the seat map's prefix, and that zsh refused a `*` in a value.
+
 ## Testing from the text
 
 The commands were single lines of up to 200 characters, with replies that were abbreviated on some pages. They are now shell commands with `redis-cli --json`, so that they can be broken into lines and still be pasted, and each reply is one line. The test parses those, so it needs no `redis-cli`.
@@ -34,4 +36,4 @@ Trying the reference against the binary found two wrong claims. A basket may hav
 
 ## The architecture
 
-An independent reading of the old page, with the code beside it, listed 17 places where it got lost. The worst were that the rounds of an order were never listed, that no commit point was named, and that the order never reached a disk. One thing also had four names. The page now follows one order all the way. It had named one function that no longer existed, `ensemble.Peer.start`, so lint now checks its names. That check is coarse: it asks only whether the package has each word.
+An independent reading of the old page, with the code beside it, listed 17 places where it got lost. The worst were that the rounds of an order were never listed, that no commit point was named, and that the order never reached a disk. One thing also had four names. The page now follows one order all the way, and a second reading got straight through. It had named one function that no longer existed, `ensemble.Peer.start`, so lint now checks its names. That check is coarse: it asks only whether the package has each word.

@@ -97,9 +97,10 @@ func processorsToBorrow() int {
 }
 
 // collect borrows processors, since a collection takes two fifths of them for some tens of milliseconds, and a busy node would fall behind.
+// Go marks with a quarter of them, so more also make that time shorter.
 func collect(most int, collection func()) {
 	own := runtime.GOMAXPROCS(0)
-	if more := min(own*5/3, most); more > own {
+	if more := min(own*8/3, most); more > own {
 		runtime.GOMAXPROCS(more)
 		defer runtime.GOMAXPROCS(own)
 	}

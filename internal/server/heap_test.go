@@ -37,7 +37,7 @@ func TestACollectionBorrowsNoProcessorsBeyondGosDefault(t *testing.T) {
 	if most := processorsToBorrow(); most != quota || runtime.GOMAXPROCS(0) != 3 {
 		t.Errorf("it may go from %d up to %d, and the default is %d", runtime.GOMAXPROCS(0), most, quota)
 	}
-	if under, free := during(3, 4), during(3, 64); under != 4 || free != 5 {
+	if under, free := during(3, 4), during(3, 64); under != 4 || free != 8 {
 		t.Errorf("a collection uses %d under a quota of 4, and %d without", under, free)
 	}
 }

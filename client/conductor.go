@@ -94,9 +94,7 @@ func (d *conductor) review(b *batch) {
 		d.mu.Unlock()
 	} else {
 		d.renewAt = max(d.renewAt+basket.RenewEvery, b.now+basket.RenewEvery/2)
-		if !d.metRival {
-			d.client.conductors.queue.noteRenewal(d, b.now)
-		}
+		d.client.conductors.queue.noteRenewal(d, b.now)
 		isStuck := d.client.meetsOutage(call.named.request, b.now, basket.RenewEvery/2)
 		if d.advance(b, (*basket.Coordinator).Renew); isStuck {
 			d.client.conductors.queue.leave(b, d, troubled)

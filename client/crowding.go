@@ -42,7 +42,7 @@ func (c *crowding) update(now instant) {
 	}
 }
 
-// giveWay is for a basket that has needed renewing, and has waited for no other. A machine that merely stalls now and then makes none do that.
+// giveWay is for a basket that has needed renewing. A machine that merely stalls now and then makes none do that. The age is zero if it has waited for another.
 // If the nodes are crowded too, the window's answers have been in a queue, and no larger one would help.
 func (w *window) giveWay(now instant, c *crowding, age time.Duration) {
 	if c.share <= 0.1 {
@@ -50,7 +50,7 @@ func (w *window) giveWay(now instant, c *crowding, age time.Duration) {
 	}
 	w.crowdedUntil = now + crowdedFor
 	switch {
-	case c.isHeeded:
+	case c.isHeeded, age == 0:
 		return
 	case age >= w.tooOld():
 		w.size = min(w.size, w.inside)

@@ -70,6 +70,7 @@ func TestAWindowGivesWayByItsUseAndItsBasketsAge(t *testing.T) {
 		"modest, and old":             {modest, 1, 200 * ms, never, modest * 3 / 4, true},
 		"modest, and distant":         {modest, 1, 200 * ms, 150 * ms, firstWindow, true},
 		"distant, and stale":          {modest, 1, staleAfter, 300 * ms, modest * 3 / 4, true},
+		"behind a rival":              {firstWindow, 1, 0, never, firstWindow, true},
 		"one of a great many":         {1, 1, 200 * ms, never, leastCrowdedWindow, true},
 	} {
 		w := newWindow(new(Options{}.withDefaults()))
@@ -105,6 +106,47 @@ func TestAModestClientStartsFewBasketsWhileNoneEnds(t *testing.T) {
 		defer c.conductors.mu.Unlock()
 		if underWay := len(c.conductors.all); underWay > leastWindow {
 			t.Errorf("%d are under way", underWay)
+		}
+	})
+}
+
+func TestAWindowThatHasGivenWayStaysSmallThroughAPause(t *testing.T) {
+	w := newWindow(new(Options{}.withDefaults()))
+	w.giveWay(time.Second, &crowding{share: 1}, staleAfter)
+	for _, c := range []struct {
+		pause time.Duration
+		want  int
+	}{{crowdedFor / 2, leastCrowdedWindow}, {crowdedFor, firstWindow}} {
+		if w.refuses(time.Second+c.pause, 0, time.Second, false); w.size != c.want {
+			t.Errorf("after %v the size is %d, and not %d", c.pause, w.size, c.want)
+		}
+	}
+}
+
+// A machine that stalls now and then marks its replies, however little it is sent.
+func TestQuickBasketsShrinkNoWindow(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{})
+		f.with(func() {
+			for _, n := range f.nodes {
+				n.crowded, n.script = true, func(args []string) string {
+					return map[bool]string{true: "-ERR refused"}[args[0] == "tutti.open"]
+				}
+			}
+		})
+		for range 50 {
+			var callers sync.WaitGroup
+			for range firstWindow {
+				callers.Go(func() { c.Do(t.Context(), "MSET", "a", "1", "b", "2") })
+			}
+			callers.Wait()
+			time.Sleep(10 * ms)
+		}
+		q := &c.conductors.queue
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		if q.crowding.share < 0.5 || q.window.size < firstWindow || q.window.isCrowded(c.now()) {
+			t.Errorf("%.2f of the replies were crowded, and the size is %d", q.crowding.share, q.window.size)
 		}
 	})
 }

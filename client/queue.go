@@ -93,13 +93,16 @@ func (q *spanQueue) takeEnded(now instant) (ended []*Call) {
 	return ended
 }
 
-// noteRenewal is for a request that is taking long.
+// noteRenewal is for a request that is taking long, and needs its conductor's lock.
 func (q *spanQueue) noteRenewal(d *conductor, now instant) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.crowding.update(now); d.pass.met > 0 {
-		q.window.giveWay(now, &q.crowding, now-d.pass.at)
+	var age time.Duration
+	if d.pass.met > 0 && !d.metRival {
+		age = now - d.pass.at
 	}
+	q.crowding.update(now)
+	q.window.giveWay(now, &q.crowding, age)
 }
 
 // isCrowded is that of the window.

@@ -98,7 +98,7 @@ func (w *window) needs() time.Duration { return min(w.slowest, 4*w.target)*9/8 +
 // refuses reports whether a new call must not join so many that wait. Nobody is refused while a larger window may yet help.
 // One that confirms or releases may join a longer line than the others, and so gets their places.
 func (w *window) refuses(now instant, line int, timeout time.Duration, keepsPlace bool) bool {
-	if line == 0 && (now-w.heldAt > w.longestWait || w.inside == 0 && now-w.movedAt > w.slack) {
+	if line == 0 && !w.isCrowded(now) && (now-w.heldAt > w.longestWait || w.inside == 0 && now-w.movedAt > w.slack) {
 		w.pressure, w.size = pressure{}, max(w.size, firstSize(w.slack))
 	}
 	if line == 0 || !w.flooded && w.slowRounds == 0 {

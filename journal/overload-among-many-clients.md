@@ -70,6 +70,10 @@ The fourth and fifth rows differ by chance: a collapse either begins in the firs
 
 So the rule is now for each basket that needs renewing and has waited for no rival. If over a tenth of the replies are crowded, the client sees no outage. If the basket is over 200 ms old, and twice the floor, the window shrinks to what is under way, and then by up to a quarter.
 
+An independent test then collapsed it again, with 100 clients and five nodes on *one* core, which sell 500 orders a second. A window that was empty for a moment went back to its first size.
+And baskets that began again met their own old marks, so they counted as waiting for rivals, and their client as no longer crowded. With both mended, 3,300 and 3,800 orders were paid for there in 12 s, where 1,100 had been.
+The first two or three seconds of such an overload are still largely lost, since 100 first windows let in too much before any basket is old.
+
     go test ./lab/e2e -run '^$' -bench OverloadOfOrders -benchtime 1x
 
 It costs a single client nothing that we could measure. In three runs in turn, rueidis won 6,035 (5,950–6,223) orders a second at its peak before, and 6,005 (6,002–6,136) after.

@@ -78,6 +78,10 @@ These are the p99 after the sell-out in ms, on three to five streams of random n
 Real processes gained far more, since a seat map makes every sweep prompt. With rueidis at its defaults and 4,800 orders a second for 8 s, three runs in turn on a quiet machine had
 a p99 of **438, 1,087 and 723 ms before, and 106, 85 and 100 after.** They won 2,809 to 2,973 orders a second before, and 3,071 to 3,080 after.
 
+Two more things ended claims, or failed to. A page that polls `POOL.GET APPROX` ended them one by one again, and took the first column to 649 ms. So that read now goes by the horizon while a pool is sold out, which gives 373 to 422.
+And an independent test found that a watched pool in the same ensemble showed an ended claim for up to 1.4 s, since the leader looked only for keys that had yet to end. It now sweeps for those too, and the longest delay is 41 ms.
+A subscriber of the sold-out pool itself still has it swept every 40 ms, so polling is the better way to show what is left of a busy pool.
+
 We expected more from the second idea, since counting marked units twice lets only half of the remaining takes start in each commit. It did shorten the moment of the sell-out, from 171 ms to 66 at worst.
 But the estimate then errs upwards, and a take too many costs three commits where one too few costs one. Neither of the last two was kept.
 

@@ -47,6 +47,8 @@ var queueBugs = []mutant{
 		[]edit{{"protocol/ensemble", " || x.yieldsToTakers() {", " {"}}},
 	{"queue-forgets-takers-at-gateways", "a sold-out pool is swept whenever no taker waits at its leader",
 		[]edit{{"protocol/ensemble", "return x.lead.peer.env.Now < x.soldOutUntil", "return x.lead.marks.queueOrNil().HasTakers()"}}},
+	{"queue-lets-a-glance-end-claims", "each approximate read of a sold-out pool gives a few units back",
+		[]edit{{"protocol/kv", "e.IsPool() && ps.basis.SoldOut", "false"}}},
 	{"queue-puts-sweeps-off-for-long", "takers keep subscribers from hearing of an expiry within 100 ms",
 		[]edit{{"protocol/ensemble", "|| l.feed.HearsOfEnd(e)", "|| len(e.Key) == 0"}}},
 	{"queue-leaves-ended-claims-unswept", "a watched pool shows a claim for a second after a taker has ended it",

@@ -33,7 +33,7 @@ func TestAShopOnOneConnection(t *testing.T) {
 }
 
 // The losers of a wave wait at their gateway, so their pool's leader often sees no taker. Were it to sweep then, the holds that end
-// would come back one by one, and each would have all the losers check again.
+// would come back one by one, and each would have all the losers check again. So they would if a page that shows what is left ended them.
 func TestHoldsThatEndComeBackTogetherForOneConnection(t *testing.T) {
 	t.Parallel()
 	const commit = 20 * ms
@@ -42,7 +42,16 @@ func TestHoldsThatEndComeBackTogetherForOneConnection(t *testing.T) {
 	tell(t, p, func(s *story) {
 		s.settle()
 		shop := &shop{pipeline: &pipeline{story: s, prompt: true, faults: true, caller: &caller{w: s.world, pass: replaying, findsRoom: true, patience: 200 * ms}}}
+		var poll func()
+		poll = func() {
+			if len(shop.orders) < 4800 {
+				shop.caller.do(strings.Fields("POOL.GET {s0}pool APPROX"), time.Second, func(any, error) {})
+				s.after(commit, poll)
+			}
+		}
+		poll()
 		_, after := shop.sell(4800, 1200)
+		t.Logf("the p99 is %v after the hottest show sells out", after)
 		s.require(after < 28*commit, "the p99 is %v after the hottest show sells out", after)
 	})
 }

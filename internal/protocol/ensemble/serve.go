@@ -139,7 +139,8 @@ func (l *leadership) basis(at Instant) kv.Basis {
 	return kv.Basis{Keys: &p.Keys, Erasures: l.erasures, Uncommitted: &l.undo, Deletes: &l.expiry.deletes, Epoch: l.epoch.Number, Settled: l.committed == p.Mark.Seq,
 		Committed: l.committed, Next: p.Mark.Seq + 1, Now: p.times(at), Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon,
 		Generation: p.View.Generation, Led: led, Queue: l.marks.queueOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize,
-		Standstill: &l.expiry.standstill, Tickets: &l.tickets, Cramped: p.env.AnyFull.Load(), Audience: l.audience(), LastLoss: p.env.LastLoss.Load(), Closed: l.closed}
+		Standstill: &l.expiry.standstill, Tickets: &l.tickets, Cramped: p.env.AnyFull.Load(), Audience: l.audience(), LastLoss: p.env.LastLoss.Load(), Closed: l.closed,
+		SoldOut: at.Now < l.expiry.soldOutUntil}
 }
 
 // start runs or refuses a request, or reports that it must stay parked.

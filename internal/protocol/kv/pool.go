@@ -60,7 +60,9 @@ func (ps Pools) Sums(key []byte) (Sums, bool) {
 func (ps Pools) RoughSums(key []byte) (Sums, bool) {
 	var p pool
 	e, _ := ps.load(key)
-	if e = e.Unmarked(); e.IsPool() {
+	if e = e.Unmarked(); e.IsPool() && ps.basis.SoldOut {
+		p.readAsOf(ps.Txn, e, lastAdvance) // A page that shows what is left must not have claims end one by one (soldout.go).
+	} else if e.IsPool() {
 		p.read(ps.Txn, e)
 	} else if !e.Deletes() {
 		ps.refuse(errNotPool)

@@ -12,7 +12,7 @@ import (
 // a pool would never be surely empty, and those who get none would wait for ever. While takers wait, units therefore
 // come back in bursts, and all who are left over after one are refused together:
 //
-//   - A taker goes by the time at which its request began, and a change that shows no sums by the horizon. So claims end only when
+//   - A taker goes by the time at which its request began, and an approximate read or a change that shows no sums by the horizon. So claims end only when
 //     the turn comes of a taker for whom they are due, or somebody else looks.
 //   - The leader puts off the requests that would delete one of the pool's claims, until no taker waits or claims have ended anyway.
 //   - It puts off its sweeps too, for as long as takes keep finding too few, unless a subscriber is to hear of a key that is due.

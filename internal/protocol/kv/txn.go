@@ -46,6 +46,8 @@ type Basis struct {
 	Standstill                *Standstill
 	// Queue is nil unless the keys have lately had marks.
 	Queue *Queue
+	// SoldOut is set if a take has lately found too few in one of the ensemble's pools.
+	SoldOut bool
 	// Cramped is set if the node, or a neighbour, has no room to grow.
 	Cramped bool
 	// Tickets may be nil if no key is locked, and the transaction handles none.

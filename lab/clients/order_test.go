@@ -29,7 +29,7 @@ func testOrder(t *testing.T, s *stall) {
 	applied := map[string][]int{}
 	for _, n := range s.nodes {
 		n.with(func() {
-			n.slowness = 100 * time.Microsecond // Each pipeline then meets handovers.
+			n.slowness = time.Millisecond // Each pipeline then meets handovers.
 			n.applied = func(e table.Entry) {
 				mu.Lock()
 				defer mu.Unlock()

@@ -75,7 +75,7 @@ type stubNode struct {
 	writes int
 	// applied, unless nil, is told of each change.
 	applied func(table.Entry)
-	// slowness is how long each request takes at least.
+	// slowness is how long each request takes.
 	slowness time.Duration
 	// fate decides the outcome of a request, which applies if that is Done or Unknown.
 	fate func(slot int) kv.Outcome
@@ -148,8 +148,10 @@ func (n *stubNode) Routes() (r *meta.Routes) {
 func (n *stubNode) Submit(requests []*kv.Request) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	due := time.Now()
 	for _, req := range requests {
-		time.Sleep(n.slowness)
+		due = due.Add(n.slowness)
+		time.Sleep(time.Until(due)) // On a busy machine every sleep ends late, which must not add up.
 		outcome := n.fate(req.Slot)
 		if outcome == kv.Done && req.StartBy != 0 && n.Now() >= req.StartBy {
 			outcome = kv.Late

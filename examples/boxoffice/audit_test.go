@@ -70,7 +70,7 @@ type answer struct {
 func newWorld(t *testing.T) *world {
 	w := &world{t: t, postgres: startPostgres(t)}
 	var err error
-	w.cluster, err = startCluster(t.Context(), t.TempDir())
+	w.cluster, err = startCluster(tuttiBinary, t.TempDir())
 	must(t, err)
 	t.Cleanup(w.cluster.stop)
 	w.tutti, err = client.Dial(t.Context(), client.Options{Addrs: w.cluster.addrs()})

@@ -22,20 +22,24 @@ type localCluster struct {
 	}
 }
 
-// startCluster builds Tutti from the source that this module depends on, and runs it in dir.
-func startCluster(ctx context.Context, dir string) (*localCluster, error) {
+// buildTutti builds Tutti into dir, from the source that this module depends on.
+func buildTutti(ctx context.Context, dir string) (binary string, err error) {
 	source, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", "github.com/brightgate/tutti").Output()
 	if err != nil {
-		return nil, fmt.Errorf("finding Tutti's source: %w; run this in examples/boxoffice, or name a cluster with -addr", err)
+		return "", fmt.Errorf("finding Tutti's source: %w; run this in examples/boxoffice, or name a cluster with -addr", err)
 	}
-	binary := filepath.Join(dir, "tutti")
+	binary = filepath.Join(dir, "tutti")
 	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-pgo=off", "-o", binary, "./cmd/tutti")
 	build.Dir = strings.TrimSpace(string(source))
 	output, err := build.CombinedOutput()
 	if err != nil {
-		return nil, fmt.Errorf("building Tutti: %w\n%s", err, output)
+		return "", fmt.Errorf("building Tutti: %w\n%s", err, output)
 	}
+	return binary, nil
+}
 
+// startCluster runs five nodes in dir.
+func startCluster(binary, dir string) (*localCluster, error) {
 	data := filepath.Join(dir, "cluster")
 	cluster := &localCluster{dev: exec.Command(binary, "dev", "--dir", data, "--port", "0", "--ensembles", "256")}
 	cluster.dev.Stderr = os.Stderr

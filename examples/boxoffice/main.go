@@ -64,7 +64,11 @@ func run(ctx context.Context) error {
 		}
 		defer os.RemoveAll(dir)
 		fmt.Println("building Tutti and starting five nodes")
-		cluster, err := startCluster(ctx, dir)
+		binary, err := buildTutti(ctx, dir)
+		if err != nil {
+			return err
+		}
+		cluster, err := startCluster(binary, dir)
 		if err != nil {
 			return err
 		}

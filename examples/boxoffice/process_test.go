@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"database/sql"
 	"fmt"
+	"log"
 	"net"
 	"os"
 	"os/exec"
@@ -13,11 +15,22 @@ import (
 	"testing"
 )
 
+// tuttiBinary is built once for all the tests.
+var tuttiBinary string
+
 // TestMain lets the test binary stand in for the box office's.
 func TestMain(m *testing.M) {
 	if os.Getenv("RUN_BOX_OFFICE") != "" {
 		main()
 		return
+	}
+	dir, err := os.MkdirTemp("", "tutti-bin-")
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer os.RemoveAll(dir)
+	if tuttiBinary, err = buildTutti(context.Background(), dir); err != nil {
+		log.Fatal(err)
 	}
 	m.Run()
 }

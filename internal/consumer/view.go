@@ -44,7 +44,8 @@ type view struct {
 type source struct {
 	// first and next are as in feed.News. Delivered and acknowledged are at most the Next and the Unacknowledged of the group's feed.Cursor.
 	first, next, delivered, acknowledged uint64
-	// blockedAt, unless zero, is the version of that cursor at which its next entry had to wait for its pending ones.
+	// blocked is set if its next entry had to wait, for pending ones or behind a gap, when that cursor had the version blockedAt.
+	blocked   bool
 	blockedAt uint64
 	// heardAt is when the last question that it answered was sent. It is zero while it is silent. SureAt is the same for a sure one.
 	heardAt, sureAt time.Time
@@ -304,7 +305,7 @@ func (v *view) plan(cursors []feed.Cursor, count int) (spans []feed.Span) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, c := range cursors {
-		if s := &v.sources[c.Ensemble]; count > 0 && s.run() > 0 && (s.blockedAt == 0 || s.blockedAt != c.Version) {
+		if s := &v.sources[c.Ensemble]; count > 0 && s.run() > 0 && !(s.blocked && s.blockedAt == c.Version) {
 			span := feed.Span{Ensemble: c.Ensemble, From: s.delivered, Count: min(s.run(), count)}
 			spans, count = append(spans, span), count-span.Count
 		}
@@ -321,8 +322,8 @@ func (v *view) noteBlocked(spans []feed.Span, cursors []feed.Cursor) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, c := range cursors {
-		if c.Next == from[c.Ensemble] {
-			v.sources[c.Ensemble].blockedAt = c.Version
+		if s := &v.sources[c.Ensemble]; c.Next == from[c.Ensemble] {
+			s.blocked, s.blockedAt = true, c.Version
 		}
 	}
 }

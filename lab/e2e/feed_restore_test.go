@@ -93,3 +93,20 @@ func TestAfterARestoreAGroupGetsTheBackupsEntriesAndThenAnError(t *testing.T) {
 	other.expect("XGROUP CREATE feed:seats g 0", "OK")
 	other.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "FEEDGAP")
 }
+
+func TestARestoredGroupThatWaitsForAPendingEntryGetsNull(t *testing.T) {
+	f, backup := startFed(t, devcluster.Config{Nodes: 3, Ensembles: 16}, "--max-memory 16MB"), filepath.Join(t.TempDir(), "backup")
+	f.do("SET hall:a 1", "SET hall:a 2")
+	f.tutti("backup " + backup)
+	r := f.restored(backup)
+	for i := range 40 {
+		r.do(fmt.Sprintf("SET hall:%d late", i))
+	}
+	first := r.read("c", ">", 1)
+	if got := r.read("c", ">", 0); len(first) != 1 || len(got) != 0 {
+		t.Fatalf("the group gets %v and then %v", first, got)
+	}
+	if r.ack(first...); len(r.readToGap()) != 1 {
+		t.Error("the key's second entry does not come alone before the gap")
+	}
+}

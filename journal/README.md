@@ -131,6 +131,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [users](users.md) | named users and their prefixes; a fast hash; revoking open connections; reloading files |
 | [quotas](quotas.md) | a user's memory by its prefixes; a poll from the root; room for the others' holds; sharing a rate |
 | [floods-between-sellers](floods-between-sellers.md) | a refused flood hurt most; the brake's floor had hidden a headroom that never rose; the guesses that stay |
+| [floods-and-large-sales](floods-and-large-sales.md) | a window hid the bots; the brake ruined an honest sale of orders; why some guess must stay, and the penalty now goes by size |
 | [rolling-upgrades](rolling-upgrades.md) | one version for all formats; a stamp on the disk and a byte in each frame; testing against a release that does not exist |
 | [names-and-readiness](names-and-readiness.md) | going on without DNS; no readiness or leadership until a node has been dialled; Kubernetes |
 | [peer-and-http-ports](peer-and-http-ports.md) | floods of connections; descriptors; why passwords need TLS |

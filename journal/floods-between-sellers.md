@@ -2,7 +2,7 @@
 
     go test ./lab/e2e -run '^$' -bench RivalSeller -benchtime 1x
 
-One user holds whole orders through a gateway, and another floods through the same one, from the same address. The aim is twice the calm p99.
+One user holds whole orders through a gateway, and another floods through the same one, from the same address. The aim is twice the calm p99. Since then, a flood without a limit [yields only to much larger writers](floods-and-large-sales.md).
 
 ## The problem
 

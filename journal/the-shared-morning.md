@@ -5,9 +5,53 @@
 Unless it says otherwise, a figure is one run on a 32-core virtual machine that ran nothing else, with five nodes on 16 cores, four processors each, and TLS.
 A range is that of the p99s of single seconds, without the first. Runs before the section on the brake had no pool.
 
+## Where it stands
+
+**It is still missed.** The bots are now [found at once](floods-and-large-sales.md). These are all seven short runs since, of 34 to 110 s. No answer was wrong, and 100.000% of the requests were answered in each.
+
+| Run | Cores that the host stole | Hold p99 in the median second, ms | In the worst | Seconds over 10 ms | Outage, ms |
+|---|--:|--:|--:|--:|--:|
+| 1 | 0 to 1 | 11.0 | 38 | 21 of 36 | 293 |
+| 2 | 0.1 | 9.3 | 32 | 16 of 36 | 307 |
+| 3, in which the bots [got free for 5 s](floods-and-large-sales.md#wrong-guesses) | 0.1 | 8.3 | 533 | 14 of 36 | 547 |
+| 4, with half the garbage, as are all below | 1 to 6 | 20.2 | 54 | 32 of 34 | 331 |
+| 5, without huge pages | 0.1 to 0.4 | 7.4 | 49 | 10 of 34 | 272 |
+| 6, with eight processors for a collection | 1 to 4 | 11.4 | 43 | 20 of 34 | 266 |
+| 7 | up to 3, and 0.1 in its last 48 s | 12.4 | 54 | 72 of 110 | 321 |
+
+| Slow seconds | Cause | What was done |
+|---|---|---|
+| Nearly all in which the host stole two cores or more, and many with one | The nodes use 13 of their 16 cores | The benchmark now prints the stolen cores beside each second, with the busiest node's own, and the bare sync |
+| About two in three of those in which the pool's leader collects, at 11 to 32 ms | Marking takes 16 to 36 ms, on one worker. It takes as much processor time with next to no keys, so we infer that it goes on the 4,096 peers | Two things, below |
+| The first, at 32 to 54 ms | The fans' handshakes, and the 25,000 to 52,000 writes that the bots make before they are slowed | Nothing more |
+| Three from the node's waking, at 11 to 36 ms | Repairs. Each step holds all the lanes, and the pool's leader collects in most of these seconds. **We had blamed its processors,** but no function of a repair had 6% of its profile | The busiest node allocated 280 to 460 MB a second, since each key that `Table.Apply` stored put a kilobyte on the heap. It now allocates 110 to 210. The seconds are as slow as they were |
+| The next three or four, at 12 to 50 ms | The leaderships go back | Nothing |
+
+**A hot page was copied twice each time.** It was given two thirds more room than its keys need, but no page may keep over five eighths, so the same write took the room away again. In 8 s of a pool's writes its leader allocated 267 MB, and now 133.
+In the morning that is 25 to 35 MB a second in place of 42 to 55, and a collection every 7 s in place of 5. The room now goes only to a page whose newest record has been replaced eight times in a row, so ordinary pages do not grow by it.
+
+**A collection now borrows five processors** in place of two, which gives it a second worker. That rests on run 6 alone. There, three of five nodes last marked in 9 to 16 ms, and the pool's first three collections were no slower than the seconds around them. But its host was busy.
+
+**Huge pages** still cost each second a copy of 5 to 25 ms on some node. Without them, the quiet seconds had 5 to 9 ms, and with them 4 to 11, so they stay.
+
+### The outage
+
+    cd bench; go run . failover
+
+Under the full load, without bots, six freezes cost 232 to 274 ms, and six kills 242 to 306. The one over 300 ms came on a host that was stealing time. Nothing was changed. This is where the time went, in ms from the failure, for about 820 elections:
+
+| | First | Last |
+|---|--:|--:|
+| The term ends, and the promises have come | 187 to 223 | 191 to 231 |
+| A candidate has won | 192 to 227 | 200 to 245 |
+| It has sealed a quorum, and serves | 203 to 237 | 221 to 281 |
+| The last client has its answer | | 232 to 306 |
+
+So three quarters of it is the term, which depends on where the failure falls between two heartbeats. Halving the rest would gain 30 ms. A busy host adds as much, which is why the morning passes 300 ms in about half of its runs.
+
 ## With the bots behind a gateway
 
-**It is still missed.** These are all five runs of 30 s that we made, on a quiet machine. Each node wrote down its CPU, collections, syncs and leaderships every second, and a bare probe of the disk ran alongside. No answer was wrong.
+This is from before frames carried a backlog. These are all five runs of 30 s that we made, on a quiet machine. Each node wrote down its CPU, collections, syncs and leaderships every second, and a bare probe of the disk ran alongside. No answer was wrong.
 
 | Run | The bots were found | Hold p99 in the median second, ms | In the worst | Seconds over 10 ms | Outage, ms | Answered |
 |---|---|--:|--:|--:|--:|--:|

@@ -198,8 +198,12 @@ func TestASaleThatWantsMoreThanTheNodeCanDoYieldsOnlyToAMuchLargerOne(t *testing
 			n.sell(ann, others, reads)
 			time.Sleep(time.Second)
 			expectRate(t, "the sale", n.flood(annsNeighbour), (modelPeak-others)*3/4, 2*modelPeak)
-			if underWay := n.underWay.Load(); underWay > 1000 {
-				t.Errorf("beside %d writes a second, %d are under way", others, underWay)
+			// Without a window, its 2,000 writes would make every commit take 20 ms.
+			for range 1000 {
+				time.Sleep(time.Millisecond)
+				if wait := time.Duration(n.underWay.Load()) * writeCost; wait > 10*time.Millisecond {
+					t.Fatalf("a smaller sale of %d writes a second waits %v", others, wait)
+				}
 			}
 		})
 	}

@@ -441,6 +441,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [T1](t01-console-test.md) | the console's test failed now and then |
 | [T2](t02-dial-timeout.md) | a dial over loopback timed out in a test |
 | [T3](t03-refused-write-called-unknown.md) | a write that had only been refused was called unknown |
+| [L85](l85-tests-on-a-busy-machine.md) | tests that fail on a busy machine (partly open) |
 | [T4](t04-starved-clients.md) | `chaos.TestSlice` sees outages on a starved machine (open) |
 | [T5](t05-hoards-and-reconnections.md) | the test of hoards failed now and then |
 | [T6](t06-room-lags-behind-the-disk.md) | the store said that it had room on a disk that had filled |

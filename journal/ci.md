@@ -80,3 +80,28 @@ Scenarios run that build, so their figures for a node's memory may rise by as mu
 ## Not yet shown
 
 The lanes of `.ci/long` have not been run through that script.
+
+## Two cores and ten minutes again, for 0.5.0
+
+By then the simulator took 28 minutes of one core, which cannot pass Go's limit on two, and the gate took 686 s. The figures are single runs on a few cores of a busy machine, unless they say otherwise.
+
+**We expected one cause in the simulator's profile, and there was none.** The checks after each step took 30%, spread over a dozen, and allocation 13%. No function had 3% to itself. Most of the rest is the protocol, which is what we want to run.
+
+| Option | Gain | |
+|---|---|---|
+| Compare a node's own records without making room for 16,384 peers | from 4.4% of `TestSeeds` to 1.2% | Kept. Its two planted bugs are still caught. |
+| Look each neighbour up once in the check of support | about 1% | Kept. The clock could not tell either change from noise, so these are shares of profiles. |
+| Check only the peers that a step has touched | at most a fifth | Not built. The checker would have to believe the code about what it had touched. |
+| Split the package | none | Each part would get ten minutes of its own, but a newcomer would still wait for all. |
+| **A sample by default, and all with `-all`** | about five sixths | Chosen. It has the first tenth of each test's seeds or trials, and leaves out 20 long scripts. The gate and the planted bugs run all. |
+
+A first version also cut two loops that made one story's 30 keys, and not 30 trials. That would have been another test, and not a sample.
+
+**The gate's lanes** had taken 648 s (`clusters`), 452 (`modules`) and 405 (`plain`), and `race` had waited 251 s for cores and then taken 417.
+
+| Change | Why, and what it gives by itself |
+|---|---|
+| The simulator, the tests that only compute and the static checks run at idle priority, on any core. | A cluster uses about 1.2 of its three cores, and needs the rest only in bursts. This frees six cores, and takes about half the work out of `race`. |
+| `clusters` has 17 cores and six slots, where it had 14 and five. | Each cluster has as much as before. |
+| The migrations have a lane of their own, which takes 295 s. | Timing each slot showed that they held a fifth of all. Two take over five minutes each, cannot be split since their ports are fixed, and began late. |
+| The box office's tests build Tutti once, and not in each test. | They now take 259 s. |

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,17 +18,43 @@ import (
 
 func TestMain(m *testing.M) { devtest.Main(m) }
 
-func start(t *testing.T) *client.Client {
+func start(t *testing.T) client.Options {
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4, Lease: 2 * time.Second})
-	tutti, err := client.Dial(devtest.Context(t), client.Options{Addrs: cluster.Address(), Timeout: time.Minute})
+	return client.Options{Addrs: cluster.Address(), Timeout: time.Minute}
+}
+
+func dial(t *testing.T, options client.Options) *client.Client {
+	tutti, err := client.Dial(devtest.Context(t), options)
 	devtest.Must(t, err)
 	t.Cleanup(func() { tutti.Close() })
 	return tutti
 }
 
+// spiedConn calls a function before it sends a certain command.
+type spiedConn struct {
+	net.Conn
+	command string
+	before  func()
+}
+
+func (c spiedConn) Write(request []byte) (int, error) {
+	if bytes.Contains(request, []byte(c.command)) {
+		c.before()
+	}
+	return c.Conn.Write(request)
+}
+
+func dialSpied(t *testing.T, options client.Options, command string, before func()) *client.Client {
+	options.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		return spiedConn{conn, command, before}, err
+	}
+	return dial(t, options)
+}
+
 func TestAFanIsToldTheTruthWheneverSheStopsWaiting(t *testing.T) {
-	tutti, ctx := start(t), devtest.Context(t)
+	tutti, ctx := dial(t, start(t)), devtest.Context(t)
 	held := map[string]bool{}
 	for patience, wins := time.Duration(0), 0; wins < 20; patience += 10*time.Microsecond + patience/16 {
 		seats := []string{fmt.Sprint("a", patience), fmt.Sprint("b", patience)}
@@ -46,28 +76,36 @@ func TestAFanIsToldTheTruthWheneverSheStopsWaiting(t *testing.T) {
 }
 
 func TestBothHalvesOfADoubleClickAreToldOfTheSale(t *testing.T) {
-	tutti, ctx := start(t), devtest.Context(t)
-	for i := range 20 {
-		basket := NewBasket(tutti, fmt.Sprint("fan", i), []string{fmt.Sprint("a", i), fmt.Sprint("b", i)}, "", 0)
-		devtest.Must(t, basket.Hold(ctx))
-		other := make(chan error, 1)
-		go func() { other <- basket.Confirm(ctx) }()
-		devtest.Must(t, errors.Join(basket.Confirm(ctx), <-other))
+	options, ctx := start(t), devtest.Context(t)
+	first := NewBasket(dial(t, options), "ann", []string{"a", "b"}, "", 0)
+	devtest.Must(t, first.Hold(ctx))
+	// The first click comes when the second has found the seats held, and is about to mark them.
+	second, firstResult := first, make(chan error, 1)
+	second.tutti = dialSpied(t, options, "tutti.prepare", sync.OnceFunc(func() { firstResult <- first.Confirm(ctx) }))
+	devtest.Must(t, second.Confirm(ctx))
+	if len(firstResult) == 0 {
+		t.Fatal("the first click has not overtaken the second")
 	}
+	devtest.Must(t, <-firstResult)
 }
 
 func TestAFailedReadDoesNotDenyASale(t *testing.T) {
-	tutti, ctx := start(t), devtest.Context(t)
-	basket := NewBasket(tutti, "ann", []string{"a"}, "", 0)
+	options, ctx := start(t), devtest.Context(t)
+	basket := NewBasket(dial(t, options), "ann", []string{"a"}, "", 0)
 	devtest.Must(t, errors.Join(basket.Hold(ctx), basket.Confirm(ctx)))
-	tutti.Close()
-	if err := basket.Confirm(ctx); !errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrNotApplied) {
-		t.Errorf("the repeat of a confirm that had sold the seats gave %v", err)
+	var hasRead atomic.Bool
+	options.Timeout = 5 * time.Second
+	basket.tutti = dialSpied(t, options, "CAS.GET", func() {
+		hasRead.Store(true)
+		<-t.Context().Done()
+	})
+	if err := basket.Confirm(ctx); !hasRead.Load() || !errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrNotApplied) {
+		t.Errorf("the repeat of a confirm that had sold the seats gave %v; it has tried to read: %t", err, hasRead.Load())
 	}
 }
 
 func TestOnlyALiveHoldCanBeExtendedConfirmedOrReleased(t *testing.T) {
-	tutti, ctx := start(t), devtest.Context(t)
+	tutti, ctx := dial(t, start(t)), devtest.Context(t)
 	ann, bob := NewBasket(tutti, "ann", []string{"a"}, "", 0), NewBasket(tutti, "bob", []string{"a"}, "", 0)
 	devtest.Must(t, errors.Join(ann.Hold(ctx), ann.Extend(ctx), ann.Release(ctx), bob.Hold(ctx)))
 	refused := []error{ann.Extend(ctx), ann.Confirm(ctx), ann.Release(ctx)}

@@ -69,6 +69,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [rules-of-an-order](rules-of-an-order.md) | limits that change, partial refunds, counters, room for a payment, and showing what is left |
 | [overload-and-distance](overload-and-distance.md) | how much a client sends at once, and whom it refuses |
 | [overload-among-many-clients](overload-among-many-clients.md) | a collapse that one client never shows, and nodes that say when they are crowded |
+| [a-slow-disk](a-slow-disk.md) | a leader whose disk stalls, and the handover of thousands of ensembles that hurt more than the disk |
 | [across-slots](across-slots.md) | one request on many slots: the protocol, why it is safe, and what it costs |
 | [seeing-through-marks](seeing-through-marks.md) | one view of undecided keys for expiry, pools, votes and subscribers |
 | [eras](eras.md) | replacing a lost root: first shut the old one out, then ask what it did |

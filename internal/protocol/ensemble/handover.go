@@ -3,6 +3,7 @@ package ensemble
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/meta"
@@ -46,6 +47,9 @@ func (h *handover) timeFollower(f *follower) {
 	}
 }
 
+// longestChoreWait is how long a leader may wait before it asks again for its turn to hand over.
+const longestChoreWait = 100 * time.Millisecond
+
 func (h *handover) tick() mono.Time {
 	l := h.lead
 	p, env := l.peer, l.peer.env
@@ -61,7 +65,8 @@ func (h *handover) tick() mono.Time {
 		return due
 	}
 	if !env.Chores.take(env.Now, 1) {
-		return env.Now
+		// Thousands may be waiting. Were all to ask at each tick, the node would do little else.
+		return env.Now.Add(time.Duration(p.id) * 7919 * time.Microsecond % longestChoreWait)
 	}
 	h.begin(heir)
 	return h.until

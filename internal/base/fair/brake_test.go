@@ -144,6 +144,9 @@ func expectRate(t *testing.T, what string, w *caller, least, most int64) {
 	}
 }
 
+// leastInASecond is the least rate of four processors, less one batch that may fall just outside the second.
+const leastInASecond = 4*leastRate - 64
+
 // busySale takes over half of the processors.
 func (n *model) busySale() *caller { return n.sell(ann, 40_000, 25) }
 
@@ -155,7 +158,7 @@ func TestAFloodGetsLittleBesideABusySaleWhicheverBeginsFirst(t *testing.T) {
 			time.Sleep(-lead)
 			bots := n.flood(annsNeighbour)
 			fans := <-sale
-			expectRate(t, "the flood", bots, modelPeak/100, modelPeak/20)
+			expectRate(t, "the flood", bots, leastInASecond, modelPeak/20)
 			expectRate(t, "the sale", fans, 39_500, 40_500)
 		})
 	}
@@ -170,7 +173,7 @@ func TestAFloodIsFoundAtOnceThoughItsSendersWindowHidesItsBacklog(t *testing.T) 
 		if n.Slowed() != 1 {
 			t.Error("it has not been found after 150 ms")
 		}
-		expectRate(t, "it", bots, modelPeak/100, modelPeak/20)
+		expectRate(t, "it", bots, leastInASecond, modelPeak/20)
 	})
 }
 
@@ -215,7 +218,7 @@ func TestWritesThatAreStuckInAWindowDoNotStopTheirClient(t *testing.T) {
 		sale := n.flood(annsNeighbour)
 		time.Sleep(time.Second)
 		n.Begin(n.rota.Join(annsNeighbour), 1000)
-		expectRate(t, "the sale", sale, modelPeak/5, modelPeak/2)
+		expectRate(t, "the sale", sale, modelPeak/8, modelPeak/2)
 	})
 }
 

@@ -111,6 +111,8 @@ These are single runs on four shared cores, in thousands of entries a second. On
 | rueidis | 10,000 | 154 | 180 |
 | rueidis, four consumers | 5,000 | 363 | 356 |
 
+On 32 quiet cores, the medians of three runs went from 160, 392, 106, 218 and 551 to 275, 728, 124, 231 and 632. The old and the new were not run in turn there.
+
 What limits the rest:
 
 - **Small batches wait for the disk.** At 500,000 a second, a batch of 1,000 has 2 ms, and one replicated write takes 1.5 before the home has done any work. A stock client needs two in turn. Making several batches pending at once would pass that, but they would be kept from other consumers while one is slow, and a larger batch does the same by choice. It was not built.
@@ -142,6 +144,8 @@ At first a backup had only the feeds' terms, since a restore undoes what readers
 | Fewer nodes? | The newest entries that fit. Pages are sent newest first, so a shelf has no hole wherever they stop. | Trimming afterwards: 200 full nodes restored onto five would not fit in memory meanwhile. |
 
 Two guesses were wrong. I left the catalog to the leaders' usual look at the metadata, and had the restore wait until each had a shelf. But now the restore itself writes shelves, so it waited for nothing, and an independent test lost the first 200 writes of a cluster that was opened at once. The restore now writes the catalogs. And the feeds' terms came from a survey of all nodes before each cut, which would wait for a frozen one. They now come from the cut's own catalogs.
+
+Another independent test found a restored reader spinning, where it should have got null. It took a position's version of zero for "not blocked". Before restores, a position that blocked had always been stored.
 
 ## Pending entries at `>`
 

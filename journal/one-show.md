@@ -98,6 +98,8 @@ So the import is harmless, and its 102 ms had been the host. In each of the 15 w
 
 That also explains why the first limit failed. The five nodes had started together, so their looks fell together, and five times 16 MB is the 87 ms that it left. A store now removes 8 MiB of written segments at a time, at random moments about a second apart, unless its disk is short of room. On one node, the most that a delete of 6 million keys removed within 100 ms fell from 144 MiB to 12. The price is that a gigabyte takes two minutes to come back.
 
+The one full run with that change had a busy host, for which the processors waited 267 s. The delete's p99 was 29 ms, against a calm 14, where it had been 57 on a calm host. The import's was 44, and its p50 rose from 9 to 15 ms, which I put down to the host but have not shown. The sale ended too soon to time the seconds after the delete. So the aim is about met for the delete, and still wants three runs on a calm host.
+
 ## A loss of data during a job
 
 An independent test gave up one cell's data during an import. Those ensembles came back without the closure, so half the sold seats read as free. If ensemble 0 was among them, a backup took the half show for whole. And an old copy's closure of a job that was long over could be removed only by deleting the show. I had counted on closures going wherever the keys go, and they do: they are lost with them.

@@ -110,4 +110,6 @@ An independent test gave up one cell's data during an import. Those ensembles ca
 | Close everywhere whatever is closed anywhere. | An old copy would stop a show that has been selling for weeks, and a second run would revive its released holds. |
 | **Go by the ensembles that kept their data, before the others open.** | Chosen. Keys change only while all are closed, so one sound ensemble that is open shows that the job was not half done. |
 
-A backup judges by the same function. A test stops three jobs at every step, and sends every set of ensembles back to every earlier one. If every sound ensemble is down when the others are opened, nothing shows that there was a job, and the restarted ones are like any that have lost keys.
+A backup judges by the same function. A test stops three jobs at every step, and sends every set of ensembles back to every earlier one.
+
+My first version took the restarted ensembles from `status`, as those that waited to be opened. A second independent test froze one node during the recovery. Ensembles that were still being founded then counted as sound, their empty closures proved that nothing was half done, and the half show was opened everywhere, which was worse than the first bug. Each leader now says in the same answer as its closures whether it has restarted. And `open` waits if no sound ensemble serves, since nothing then shows whether there was a job.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/bulk"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // This file carries the orders of `tutti import` and `tutti delete`, and reports the prefixes that those have closed.
@@ -24,6 +25,10 @@ func (s *Server) bulkStep(ctx context.Context, order bulk.Order) (bulk.Answer, e
 	if err := s.run(ctx, order.Ensemble, step); err != nil {
 		return bulk.Answer{}, err // The step may still be running.
 	}
+	// A view can arrive before the metadata that says that it is closed.
+	state := s.node.Load().Meta()
+	known := state.Ensemble(quorum.EnsembleID(order.Ensemble))
+	step.Restarted = step.Generation != 0 && (known == nil || known.View.Generation < step.Generation || state.Closed(known))
 	return step.Answer, nil
 }
 

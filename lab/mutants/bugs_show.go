@@ -31,7 +31,7 @@ var showBugs = []mutant{
 	{"show-home-opens-first", "the first ensemble forgets a job while others are still closed for it",
 		[]edit{{"protocol/bulk", "if ensemble == Home { return nil }", ""}}},
 	{"bulk-believes-a-lost-home", "after a loss of data, an old copy of the first ensemble says whether a show is half done",
-		[]edit{{"protocol/bulk", "case !restarted(Home):", "case true:"}}},
+		[]edit{{"protocol/bulk", "case !restarted[Home]:", "case true:"}}},
 	{"bulk-closes-a-show-in-use", "an old copy from the midst of a job closes a show that has been selling since",
 		[]edit{{"protocol/bulk", "return closureOf(cs, prefix) == nil }):", "return false }) || len(sound) > 0 && latestOf(sound, prefix) == nil:"}}},
 	{"bulk-believes-an-earlier-end", "the end of an earlier job opens a show that a later one has half done",

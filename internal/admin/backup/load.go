@@ -100,10 +100,12 @@ func openPlain(ctx context.Context, dir string, at time.Time) (*Backup, error) {
 
 // findUnfinished follows noteFate. The ensembles that waited to be opened may have lost their closures.
 func (b *Backup) findUnfinished() {
-	for _, job := range bulk.HalfDone(b.closures, func(ensemble int) bool {
+	restarted := make([]bool, b.Ensembles)
+	for ensemble := range restarted {
 		first, _ := slot.Range(ensemble, b.Ensembles)
-		return b.Closed.Has(first)
-	}) {
+		restarted[ensemble] = b.Closed.Has(first)
+	}
+	for _, job := range bulk.HalfDone(b.closures, restarted) {
 		b.Unfinished.List = append(b.Unfinished.List, kv.Closure{Job: job, Stage: kv.ChangingKeys})
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/protocol/bulk"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // ensemblesAtOnce is how many are worked on side by side. Each has one small write under way, so a sale hardly notices.
@@ -120,24 +121,33 @@ func (o Operator) checkRoom(ctx context.Context, bytes float64) error {
 	return nil
 }
 
-// mendPrefixes follows a loss of data, given a status that lists the ensembles which wait to be opened.
-func (o Operator) mendPrefixes(ctx context.Context, s *admin.Status) error {
-	restarted := map[int]bool{}
+// mayHaveHalfAShow reports whether a job may have been under way at a loss of data. It would have closed every ensemble that kept
+// its data, but only those that serve say so.
+func mayHaveHalfAShow(s *admin.Status) bool {
+	serving, silent := s.Ensembles.Total, false
 	for _, outage := range s.Unavailable {
-		for i := 0; isClosed(outage) && i < len(outage.Ensembles); i++ {
-			restarted[int(outage.Ensembles[i])] = true
+		for _, id := range outage.Ensembles {
+			if id != quorum.Root {
+				serving--
+				silent = silent || !isClosed(outage) && outage.Reason != admin.Creating && outage.Reason != admin.Restoring && outage.Reason != admin.DataLost
+			}
 		}
 	}
-	if len(s.ClosedPrefixes) == 0 || len(restarted) == 0 {
+	return len(s.ClosedPrefixes) > 0 || serving == 0 && silent
+}
+
+// mendPrefixes follows a loss of data. It needs every ensemble to answer, unless the status shows that there is nothing to mend.
+func (o Operator) mendPrefixes(ctx context.Context, s *admin.Status) error {
+	if !mayHaveHalfAShow(s) {
 		return nil
 	}
 	w, err := o.newWalk(ctx)
 	if err != nil {
 		return err
 	}
-	unfinished, over, err := bulk.Mend(w, func(ensemble int) bool { return restarted[ensemble] })
+	unfinished, over, err := bulk.Mend(w)
 	if err != nil {
-		return fmt.Errorf("an import or a delete has closed a prefix, and not every ensemble could be told: %w", err)
+		return fmt.Errorf("an import or a delete may be half done, and not every ensemble answers: %w", err)
 	}
 	for _, job := range over {
 		o.say("The %s of the prefix %q was not half done, so that is no longer closed. Like any other, its keys may be missing or old in the slots that lost data.", job.Name(), job.Prefix)

@@ -12,15 +12,15 @@ import (
 
 // Mend makes all the ensembles agree again, and must succeed before the restarted ones let clients in. It stops any run that is under way.
 // It returns the jobs that may be half done, whose prefixes are then closed everywhere, and the others, whose prefixes are open. It may be repeated.
-func Mend(cluster Cluster, restarted func(ensemble int) bool) (unfinished, over []kv.Job, _ error) {
-	all, err := lookEverywhere(cluster)
-	if err != nil {
+func Mend(cluster Cluster) (unfinished, over []kv.Job, _ error) {
+	all, restarted, err := lookEverywhere(cluster)
+	if err != nil || !slices.Contains(restarted, true) {
 		return nil, nil, err
 	}
 	var toClose []*Command
 	for _, job := range jobsOf(all) {
 		c := &Command{Cluster: cluster, Job: job}
-		if opened, err := c.openUnlessHalfDone(restarted); err != nil {
+		if opened, err := c.openUnlessHalfDone(); err != nil {
 			return nil, nil, err
 		} else if opened {
 			over = append(over, c.Job)
@@ -42,7 +42,7 @@ func Mend(cluster Cluster, restarted func(ensemble int) bool) (unfinished, over 
 }
 
 // HalfDone returns the jobs that Mend would find unfinished, given every ensemble's closures at one instant.
-func HalfDone(all []kv.Closures, restarted func(ensemble int) bool) (unfinished []kv.Job) {
+func HalfDone(all []kv.Closures, restarted []bool) (unfinished []kv.Job) {
 	for _, found := range jobsOf(all) {
 		if job := halfDone(all, found.Prefix, restarted); job != nil {
 			unfinished = append(unfinished, *job)
@@ -64,17 +64,17 @@ func jobsOf(all []kv.Closures) (jobs []kv.Job) {
 }
 
 // lookEverywhere looks at the home last. So any job that it finds is one that the home has too, or that is over or lost.
-func lookEverywhere(cluster Cluster) ([]kv.Closures, error) {
-	all := make([]kv.Closures, cluster.Ensembles())
+func lookEverywhere(cluster Cluster) (all []kv.Closures, restarted []bool, _ error) {
+	all, restarted = make([]kv.Closures, cluster.Ensembles()), make([]bool, cluster.Ensembles())
 	look := func(ensemble int) error {
 		a, err := cluster.Do(Order{Verb: Look, Ensemble: ensemble})
-		all[ensemble] = a.Closures
+		all[ensemble], restarted[ensemble] = a.Closures, a.Restarted
 		return err
 	}
 	if err := cluster.Each("looked at", look); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return all, look(Home)
+	return all, restarted, look(Home)
 }
 
 // latestOf returns the closure of a prefix that has the highest run, or nil.
@@ -88,7 +88,7 @@ func latestOf(all []kv.Closures, prefix []byte) (latest *kv.Closure) {
 }
 
 // openUnlessHalfDone otherwise gives the command that job, and leaves the home with no other.
-func (c *Command) openUnlessHalfDone(restarted func(int) bool) (opened bool, _ error) {
+func (c *Command) openUnlessHalfDone() (opened bool, _ error) {
 	home, err := c.order(Order{Verb: Look, Ensemble: Home})
 	if held := closureOf(home.Closures, c.Prefix); err == nil && held != nil && !isOver(held) {
 		c.Job = held.Job
@@ -97,7 +97,7 @@ func (c *Command) openUnlessHalfDone(restarted func(int) bool) (opened bool, _ e
 	if err != nil {
 		return false, err
 	}
-	all, err := lookEverywhere(c.Cluster)
+	all, restarted, err := lookEverywhere(c.Cluster)
 	if err != nil {
 		return false, err
 	}
@@ -118,10 +118,10 @@ func (c *Command) openUnlessHalfDone(restarted func(int) bool) (opened bool, _ e
 }
 
 // halfDone returns the job that may have changed only some of a prefix's keys, or nil.
-func halfDone(all []kv.Closures, prefix []byte, restarted func(int) bool) *kv.Job {
+func halfDone(all []kv.Closures, prefix []byte, restarted []bool) *kv.Job {
 	var sound []kv.Closures
 	for ensemble := range all {
-		if !restarted(ensemble) {
+		if !restarted[ensemble] {
 			sound = append(sound, all[ensemble])
 		}
 	}
@@ -129,7 +129,7 @@ func halfDone(all []kv.Closures, prefix []byte, restarted func(int) bool) *kv.Jo
 	switch {
 	case latest == nil:
 		return nil
-	case !restarted(Home):
+	case !restarted[Home]:
 		if held != nil && held.Stage == kv.ChangingKeys {
 			return &held.Job
 		}

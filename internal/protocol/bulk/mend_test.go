@@ -21,7 +21,8 @@ type cluster struct {
 	// past has the cluster as it was after each order.
 	past []*cluster
 	// stopsIn, unless zero, counts down to the order at which a command is killed.
-	stopsIn int
+	stopsIn   int
+	restarted [ensembles]bool
 }
 
 var errKilled = errors.New("killed")
@@ -57,6 +58,7 @@ func (c *cluster) Do(o Order) (Answer, error) {
 	tx := new(kv.Txn)
 	tx.Begin(kv.Basis{Keys: c.keys[o.Ensemble], Settled: true, Committed: c.seq, Next: c.seq + 1})
 	step.Run(tx)
+	step.Restarted = c.restarted[o.Ensemble]
 	for _, e := range tx.Changes() {
 		c.keys[o.Ensemble].Apply(e)
 	}
@@ -118,17 +120,17 @@ func TestAfterALossAShowIsClosedEverywhereIfItIsHalfDoneAndElseNowhere(t *testin
 		wasHalfDone := job != nil && job.Stage == kv.ChangingKeys
 		for then, old := range whole.past[:now+1] {
 			for lost := 1; lost < 1<<ensembles; lost++ {
-				c, restarted := before.copy(), func(ensemble int) bool { return lost>>ensemble&1 == 1 }
-				inUse := false
+				c, inUse := before.copy(), false
 				for i, keys := range old.copy().keys {
-					if inUse = inUse || !restarted(i) && c.closure(i) == nil; restarted(i) {
+					c.restarted[i] = lost>>i&1 == 1
+					if inUse = inUse || !c.restarted[i] && c.closure(i) == nil; c.restarted[i] {
 						c.keys[i] = keys
 					}
 				}
 				c.stopsIn = 1 + (now+then)%25
-				_, _, _ = Mend(c, restarted) // It may be killed.
+				_, _, _ = Mend(c) // It may be killed.
 				c.stopsIn = 0
-				unfinished, _, err := Mend(c, restarted)
+				unfinished, _, err := Mend(c)
 				closed, _ := c.count()
 				switch name := fmt.Sprintf("at step %d, the ensembles %03b go back to step %d", now, lost, then); {
 				case err != nil || closed != ensembles*len(unfinished):

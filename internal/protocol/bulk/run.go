@@ -163,7 +163,7 @@ func (c *Command) Began() bool { return c.began }
 
 // GiveUp opens the prefix with its keys as they are, whatever job has it. It reports false if none has.
 func (c *Command) GiveUp() (wasClosed bool, err error) {
-	all, err := lookEverywhere(c.Cluster)
+	all, _, err := lookEverywhere(c.Cluster)
 	latest := latestOf(all, c.Prefix)
 	if err != nil || latest == nil {
 		return false, err

@@ -52,6 +52,9 @@ const (
 type Answer struct {
 	// Closures are as the order left them.
 	kv.Closures
+	// Generation is the ensemble's. Restarted is for its node to set, if that generation has not been opened to clients yet.
+	Generation uint32 `json:",omitzero"`
+	Restarted  bool   `json:",omitzero"`
 	// Outdated is set if the order did nothing, because another run has come between.
 	Outdated bool `json:",omitzero"`
 	// Conflict, unless it is empty, says which line of the file cannot be written. Then none of the Items is.
@@ -131,7 +134,7 @@ func NewStep(o *Order, ensembles int) (*Step, error) {
 func (s *Step) Run(txn *kv.Txn) {
 	tx, o := kv.Raw{Txn: txn}, s.order
 	tx.PassClosures()
-	s.Answer = Answer{Closures: tx.Closures()}
+	s.Answer = Answer{Closures: tx.Closures(), Generation: tx.Basis().Generation}
 	switch held := closureOf(s.Closures, o.Prefix); o.Verb {
 	case Count:
 		s.count(tx)

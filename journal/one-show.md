@@ -112,4 +112,4 @@ An independent test gave up one cell's data during an import. Those ensembles ca
 
 A backup judges by the same function. A test stops three jobs at every step, and sends every set of ensembles back to every earlier one.
 
-My first version took the restarted ensembles from `status`, as those that waited to be opened. A second independent test froze one node during the recovery. Ensembles that were still being founded then counted as sound, their empty closures proved that nothing was half done, and the half show was opened everywhere, which was worse than the first bug. Each leader now says in the same answer as its closures whether it has restarted. And `open` waits if no sound ensemble serves, since nothing then shows whether there was a job.
+My first version took the restarted ensembles from `status`, as those that waited to be opened. A second independent test froze one node during the recovery. Ensembles that were still being founded then counted as sound, their empty closures proved that nothing was half done, and the half show was opened everywhere, which was worse than the first bug. Each leader now says in the same answer as its closures whether it has restarted. And `open` waits if no sound ensemble serves, since nothing then shows whether there was a job. The same test ran an import again before anything had been mended, and interrupted it. It believed the empty home, and opened the prefix. So a job now mends first if the home has restarted.

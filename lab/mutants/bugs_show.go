@@ -36,6 +36,8 @@ var showBugs = []mutant{
 		[]edit{{"protocol/bulk", "return closureOf(cs, prefix) == nil }):", "return false }) || len(sound) > 0 && latestOf(sound, prefix) == nil:"}}},
 	{"bulk-believes-an-earlier-end", "the end of an earlier job opens a show that a later one has half done",
 		[]edit{{"protocol/bulk", "case isOver(held) && held.Run == latest.Run:", "case isOver(held):"}}},
+	{"bulk-runs-before-mending", "after a loss of data, an interrupted run takes a half show for untouched",
+		[]edit{{"protocol/bulk", "err == nil && home.Restarted {", "false {"}}},
 	{"show-opens-unrecorded", "a run opens ensembles before it has recorded that the keys are whole",
 		[]edit{{"protocol/bulk", "Ensemble: Home, Stage: stage})", "Ensemble: Home, Stage: min(stage, kv.ChangingKeys)})"}}},
 }

@@ -145,7 +145,7 @@ func (o Operator) mendPrefixes(ctx context.Context, s *admin.Status) error {
 	if err != nil {
 		return err
 	}
-	unfinished, over, err := bulk.Mend(w)
+	unfinished, over, err := bulk.Mend(w, nil)
 	if err != nil {
 		return fmt.Errorf("an import or a delete may be half done, and not every ensemble answers: %w", err)
 	}

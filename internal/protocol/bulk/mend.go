@@ -12,13 +12,17 @@ import (
 
 // Mend makes all the ensembles agree again, and must succeed before the restarted ones let clients in. It stops any run that is under way.
 // It returns the jobs that may be half done, whose prefixes are then closed everywhere, and the others, whose prefixes are open. It may be repeated.
-func Mend(cluster Cluster) (unfinished, over []kv.Job, _ error) {
+// It leaves alone the jobs that do not overlap a prefix, which may be empty.
+func Mend(cluster Cluster, prefix []byte) (unfinished, over []kv.Job, _ error) {
 	all, restarted, err := lookEverywhere(cluster)
 	if err != nil || !slices.Contains(restarted, true) {
 		return nil, nil, err
 	}
 	var toClose []*Command
 	for _, job := range jobsOf(all) {
+		if !job.Overlaps(string(prefix)) {
+			continue
+		}
 		c := &Command{Cluster: cluster, Job: job}
 		if opened, err := c.openUnlessHalfDone(); err != nil {
 			return nil, nil, err

@@ -128,9 +128,9 @@ func TestAfterALossAShowIsClosedEverywhereIfItIsHalfDoneAndElseNowhere(t *testin
 					}
 				}
 				c.stopsIn = 1 + (now+then)%25
-				_, _, _ = Mend(c) // It may be killed.
+				_, _, _ = Mend(c, nil) // It may be killed.
 				c.stopsIn = 0
-				unfinished, _, err := Mend(c)
+				unfinished, _, err := Mend(c, nil)
 				closed, _ := c.count()
 				switch name := fmt.Sprintf("at step %d, the ensembles %03b go back to step %d", now, lost, then); {
 				case err != nil || closed != ensembles*len(unfinished):
@@ -149,6 +149,26 @@ func TestAfterALossAShowIsClosedEverywhereIfItIsHalfDoneAndElseNowhere(t *testin
 					}
 				}
 			}
+		}
+	}
+}
+
+func TestARunThatIsInterruptedBeforeAnyMendingOpensNoHalfShow(t *testing.T) {
+	job := kv.Job{Prefix: []byte("s:"), File: 1}
+	whole := &cluster{keys: [ensembles]*table.Table{{}, {}, {}}, past: []*cluster{}}
+	if err := whole.run(job); err != nil {
+		t.Fatal(err)
+	}
+	half := whole.past[slices.IndexFunc(whole.past, func(c *cluster) bool { _, seats := c.count(); return seats > seatsEach })]
+	for stop, err := 1, errKilled; err != nil; stop++ {
+		c := half.copy()
+		c.keys[Home], c.restarted[Home], c.stopsIn = new(table.Table), true, stop
+		command := &Command{Cluster: c, Job: job, Items: c}
+		if _, err = command.Import(); err != nil && !errors.Is(err, errKilled) {
+			t.Fatal(err)
+		}
+		if opened, _ := command.Abandon(); opened {
+			t.Fatalf("a run that is interrupted at its order %d opens the prefix", stop)
 		}
 	}
 }

@@ -184,6 +184,12 @@ func (c *Command) GiveUp() (wasClosed bool, err error) {
 // and reports whether that was all that this job lacked.
 func (c *Command) takeStock() (held *kv.Closure, finished bool, err error) {
 	home, err := c.order(Order{Verb: Look, Ensemble: Home})
+	if err == nil && home.Restarted {
+		// Nobody may have mended it yet.
+		if _, _, err = Mend(c.Cluster, c.Prefix); err == nil {
+			home, err = c.order(Order{Verb: Look, Ensemble: Home})
+		}
+	}
 	if err != nil {
 		return nil, false, err
 	}

@@ -16,6 +16,8 @@ The [brake](the-shared-morning.md#telling-a-flood-from-a-sale) went wrong both w
 | Beside the small writer, before | **477** | 6,518 | 15,658 |
 | Beside it, now | 2,453 | 675 | 0 |
 
+In a later series the same sale won 2,220 alone, 2,179 beside that writer, 1,734 beside one that sent ten writes at a time, and 1,568 beside fifty at a time. Those also took a part of its three cores.
+
 ## Why some guess must stay
 
 A sale that wants more than the cluster can do keeps all its connections busy, and sends a new write for each that is answered. So do bots. We looked for a rule that need not tell them apart.

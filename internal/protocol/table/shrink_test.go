@@ -33,7 +33,8 @@ func TestAHotKeyHasItsPageCopiedOnlyAFewTimesOver(t *testing.T) {
 		keys.Apply(hot)
 	}
 	runtime.ReadMemStats(&after)
-	if each := (after.TotalAlloc - before.TotalAlloc) / writes; each > 350 {
+	// It is about 230, or twice that under the race detector. A page that is copied twice each time makes it over 800.
+	if each := (after.TotalAlloc - before.TotalAlloc) / writes; each > 500 {
 		t.Errorf("a write of 100 bytes allocates %d", each)
 	}
 }

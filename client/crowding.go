@@ -13,8 +13,6 @@ type crowding struct {
 	// The rest belongs to the caller of update. share is that of the replies that were crowded, in the period that ended at since.
 	share float64
 	since instant
-	// isHeeded is set once a window has given way for that period.
-	isHeeded bool
 }
 
 // A share is taken over about as long as a basket takes in a cluster that is busy, and over enough replies.
@@ -36,7 +34,7 @@ func (c *crowding) note(replies, crowded int) {
 func (c *crowding) update(now instant) {
 	switch age := now - c.since; {
 	case age >= crowdingPeriod && c.replies.Load() >= crowdingReplies:
-		c.share, c.since, c.isHeeded = min(float64(c.crowded.Swap(0))/float64(c.replies.Swap(0)), 1), now, false
+		c.share, c.since = min(float64(c.crowded.Swap(0))/float64(c.replies.Swap(0)), 1), now
 	case age > crowdedFor:
 		c.share = 0
 	}
@@ -49,27 +47,28 @@ func (w *window) giveWay(now instant, c *crowding, age time.Duration) {
 		return
 	}
 	w.crowdedUntil = now + crowdedFor
+	isFull := c.share > 0.25 && w.inside >= w.size/2
 	switch {
-	case c.isHeeded, age == 0:
+	case age == 0 || now < w.givesWayAt:
 		return
-	case age >= w.tooOld():
+	case age >= max(staleAfter/2, 2*w.distance):
 		w.size = min(w.size, w.inside)
-	case c.share <= 0.25 || w.inside < w.size/2:
+	case !isFull:
 		return // A modest client does not pay for a flood, until the cluster is about to give its baskets up.
 	}
-	c.isHeeded = true
 	w.size, w.lent = max(int(float64(w.size)*(1-c.share/4)), leastCrowdedWindow), 0
 	w.slowRounds, w.halvedFor = max(w.slowRounds, 2), 0
 	w.halvesAt, w.measuredSize = w.slowRounds+roundsPerFloor, 0
-	w.setFloor(min(w.floor, cmp.Or(w.mean, age)*2/3))
+	w.setFloor(min(w.floor, max(cmp.Or(w.mean, age)*2/3, w.distance)))
+	// A distant client takes longer to see what a smaller window does.
+	w.givesWayAt = now + max(crowdingPeriod, w.distance/2)
 }
 
-// tooOld returns the age that shows a long queue, as far as distance cannot explain it.
-func (w *window) tooOld() time.Duration {
-	if w.floor == never {
-		return staleAfter / 2
+// regrow lets a window that has given way look for its size afresh, once the nodes are no longer crowded.
+func (w *window) regrow(now instant) {
+	if w.givesWayAt != 0 && now >= w.crowdedUntil+crowdedFor {
+		w.givesWayAt, w.pressure, w.size = 0, pressure{}, max(w.size, leastWindow)
 	}
-	return min(max(2*w.floor, staleAfter/2), staleAfter)
 }
 
 // isCrowded reports whether the nodes have lately been. Calls that get no answer are then not stuck for a reason of their own.

@@ -56,25 +56,26 @@ func TestCrowdedNodesGetFewBasketsThoughNoneEnds(t *testing.T) {
 func TestAWindowGivesWayByItsUseAndItsBasketsAge(t *testing.T) {
 	const modest = firstWindow / 4
 	for name, c := range map[string]struct {
-		inside     int
-		crowded    float64
-		age, floor time.Duration
-		want       int
-		isCrowded  bool
+		inside        int
+		crowded       float64
+		age, distance time.Duration
+		want          int
+		isCrowded     bool
 	}{
-		"full":                        {firstWindow, 1, 100 * ms, never, firstWindow * 3 / 4, true},
-		"full, and half are crowded":  {firstWindow, 0.5, 100 * ms, never, firstWindow * 7 / 8, true},
-		"full, and a few are crowded": {firstWindow, 0.2, 100 * ms, never, firstWindow, true},
-		"old, but not crowded":        {firstWindow, 0.05, time.Second, never, firstWindow, false},
-		"modest":                      {modest, 1, 100 * ms, never, firstWindow, true},
-		"modest, and old":             {modest, 1, 200 * ms, never, modest * 3 / 4, true},
+		"full":                        {firstWindow, 1, 100 * ms, 0, firstWindow * 3 / 4, true},
+		"full, and half are crowded":  {firstWindow, 0.5, 100 * ms, 0, firstWindow * 7 / 8, true},
+		"full, and a few are crowded": {firstWindow, 0.2, 100 * ms, 0, firstWindow, true},
+		"old, but not crowded":        {firstWindow, 0.05, time.Second, 0, firstWindow, false},
+		"modest":                      {modest, 1, 100 * ms, 0, firstWindow, true},
+		"modest, and old":             {modest, 1, 200 * ms, 0, modest * 3 / 4, true},
 		"modest, and distant":         {modest, 1, 200 * ms, 150 * ms, firstWindow, true},
-		"distant, and stale":          {modest, 1, staleAfter, 300 * ms, modest * 3 / 4, true},
-		"behind a rival":              {firstWindow, 1, 0, never, firstWindow, true},
-		"one of a great many":         {1, 1, 200 * ms, never, leastCrowdedWindow, true},
+		"distant, and stale":          {modest, 1, 600 * ms, 300 * ms, modest * 3 / 4, true},
+		"very distant":                {modest, 1, 500 * ms, 390 * ms, firstWindow, true},
+		"behind a rival":              {firstWindow, 1, 0, 0, firstWindow, true},
+		"one of a great many":         {1, 1, 200 * ms, 0, leastCrowdedWindow, true},
 	} {
 		w := newWindow(new(Options{}.withDefaults()))
-		w.inside, w.floor = c.inside, c.floor
+		w.inside, w.distance = c.inside, c.distance
 		period := &crowding{share: c.crowded}
 		for range 3 { // Only the first counts.
 			w.giveWay(time.Second, period, c.age)
@@ -149,4 +150,15 @@ func TestQuickBasketsShrinkNoWindow(t *testing.T) {
 			t.Errorf("%.2f of the replies were crowded, and the size is %d", q.crowding.share, q.window.size)
 		}
 	})
+}
+
+func TestAWindowLooksForItsSizeAfreshAfterACrowd(t *testing.T) {
+	w := newWindow(new(Options{}.withDefaults()))
+	w.giveWay(time.Second, &crowding{share: 1}, staleAfter)
+	if w.regrow(time.Second + crowdedFor); w.size != leastCrowdedWindow {
+		t.Errorf("a short lull has made the size %d", w.size)
+	}
+	if w.regrow(time.Second + 2*crowdedFor); w.size != leastWindow || w.pressure != (pressure{}) {
+		t.Errorf("the size is %d, with %+v", w.size, w.pressure)
+	}
 }

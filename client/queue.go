@@ -60,6 +60,7 @@ func (q *spanQueue) refuseLastHold(s *sweeper) bool {
 
 func (q *spanQueue) admit(d *conductor, now instant) (admitted bool) {
 	q.crowding.update(now)
+	q.window.regrow(now)
 	d.pass, admitted = q.window.enter(now, d.began, d.deadline)
 	return admitted
 }

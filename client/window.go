@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A window says how many calls may be under way. The others wait in a line, unsent, where they can still be refused for certain.
 // Each connection has one, and so have all of a client's requests across slots together.
@@ -25,8 +28,10 @@ type window struct {
 	mean, timeout time.Duration
 	// heldAt is when a call was last held back.
 	heldAt instant
-	// crowdedUntil is for crowding.go.
-	crowdedUntil instant
+	// These are for crowding.go. givesWayAt is when it may next do that, and zero unless it lately has.
+	crowdedUntil, givesWayAt instant
+	// distance is the least mean of any round in which the nodes were not crowded, or zero.
+	distance time.Duration
 	pressure
 }
 
@@ -195,6 +200,9 @@ func (w *window) resize() {
 	mean, rate := w.took/time.Duration(w.answers), float64(w.met)/float64(w.took)
 	wasFull, earlier := w.heldAt >= w.began, w.mean
 	w.mean, w.lent = mean, w.lent/2
+	if !w.isCrowded(w.began) {
+		w.distance = min(cmp.Or(w.distance, mean), mean)
+	}
 	switch {
 	case w.halvedFor > 0:
 		if w.goesOnHalving(mean) {

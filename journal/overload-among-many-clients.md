@@ -68,11 +68,15 @@ Five nodes had two cores, and 5,000 orders a second were offered for 12 s. One c
 **Our wrong guess** was that requests waited unseen in the run queue. Both probes found under 20 ms there while reads took 130, so we removed them.
 The fourth and fifth rows differ by chance: a collapse either begins in the first half second or it does not. Only the last two rows prevent that, since in a collapse no basket ends, and no answer has a time.
 
-So the rule is now for each basket that needs renewing and has waited for no rival. If over a tenth of the replies are crowded, the client sees no outage. If the basket is over 200 ms old, and twice the floor, the window shrinks to what is under way, and then by up to a quarter.
+So the rule is now for each basket that needs renewing and has waited for no rival. If over a tenth of the replies are crowded, the client sees no outage. If the basket is over 200 ms old, and twice what it takes in calm, the window shrinks to what is under way, and then by up to a quarter.
 
 An independent test then collapsed it again, with 100 clients and five nodes on *one* core, which sell 500 orders a second. A window that was empty for a moment went back to its first size.
 And baskets that began again met their own old marks, so they counted as waiting for rivals, and their client as no longer crowded. With both mended, 3,300 and 3,800 orders were paid for there in 12 s, where 1,100 had been.
 The first two or three seconds of such an overload are still largely lost, since 100 first windows let in too much before any basket is old.
+
+The same test found what that rule had cost. A modest seller 110 ms away, whose baskets take 390 ms anyway, fell from 200 orders a second to under 40 beside another's overload, and stayed at 50 for ten seconds after it.
+A window now remembers its *distance*, which is the quickest round that it has had on nodes that were not crowded. A basket is old only at twice that, and a second after the crowding ends, a window looks for its size afresh. That seller now loses nothing, and the 100 clients on one core win 110 to 520 orders in each second.
+We first used the floor for this. But a floor can be measured in a queue, and the 100 clients then took themselves for distant.
 
     go test ./lab/e2e -run '^$' -bench OverloadOfOrders -benchtime 1x
 

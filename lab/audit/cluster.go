@@ -79,6 +79,7 @@ type Cluster struct {
 	ens, base     int
 	hooks, tokens bool
 	flags         []string // more for each node
+	zones         string   // a letter for each node that has a zone
 	mu            sync.Mutex
 }
 
@@ -124,6 +125,9 @@ func (c *Cluster) addNode() *Proc {
 	p.hooked = c.hooks
 	join := fmt.Sprintf("%s:%d,%[1]s:%[3]d,%[1]s:%[4]d,%[1]s:%[5]d,%[1]s:%[6]d", p.host, c.base, c.base+10, c.base+20, c.base+30, c.base+40)
 	p.args = append([]string{"serve", "--name", p.name, "--data", p.dir, "--listen", p.addr(), "--join", join}, c.flags...)
+	if i < len(c.zones) {
+		p.args = append(p.args, "--zone", c.zones[i:i+1])
+	}
 	if c.tokens {
 		p.args = append(p.args, "--runtime-dir", p.runtimeDir())
 	}

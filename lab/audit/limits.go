@@ -35,7 +35,6 @@ func userAtItsLimit(s *story) {
 	basket := func(clauses ...string) any {
 		return arena(append([]string{"CAS.DO", "arena:request" + itoa(newID(0))}, clauses...)...)
 	}
-	applied := func(x any) bool { reply, _ := x.([]any); return len(reply) > 0 && reply[0] == int64(1) }
 	for _, seat := range []string{"arena:paid", "arena:released"} {
 		need(applied(basket("SET", seat, "hold", "PX", "600000")), "no seat was held")
 	}

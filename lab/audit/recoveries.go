@@ -124,7 +124,7 @@ func partialLoss(s *story) {
 	}
 	all := maps.Clone(s.sold)
 	maps.DeleteFunc(s.sold, func(seat, _ string) bool { return listed[slotOf(seat)] })
-	s.settle("P130", g, "in slots that were not listed")
+	s.settle("P130 P162", g, "in slots that were not listed")
 	s.sold = all
 	s.replay()
 }

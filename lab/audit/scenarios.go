@@ -26,6 +26,7 @@ type scenario struct {
 	tls, bulk     bool // credentials; large values among the load
 	market        bool // most of the load is baskets and pools
 	flags         string
+	zones         string // a letter for each node
 	disk          string // the size of a disk in memory for each node
 	episodes      string // in an order that the seed picks, but for those before a "|"
 	stories       string // in place of all the above
@@ -82,6 +83,11 @@ var scenarios = []scenario{
 	{name: "appetites", stories: "queuedscripts snapshots subscriptions lateuploads"},
 	{name: "edges", stories: "savedreplies fullbaskets lapsed punctual timeless gatewayhangups onedoor shortlists"},
 	{name: "runbooks", stories: "rollingupgrade partialloss settings onefollower"},
+	{name: "outages", stories: "anymajority lostzone"},
+	{name: "plans", stories: "hotleader tightplans"},
+	{name: "shares", stories: "reserves shares writelimit"},
+	{name: "archives", stories: "feedtrimmed feedrestored feedlost exports"},
+	{name: "latecomers", stories: "guardedlater readbehind longpipelines lostreplies"},
 	{name: "reads", stories: "listings busyreads"},
 	{name: "sellers", stories: "feed show userlimit"},
 	{name: "names", stories: "namedjoin reloads nodns"},
@@ -117,7 +123,7 @@ func asAdmin() (undo func()) {
 }
 
 func (s scenario) create(dir string, base int) *Cluster {
-	c := &Cluster{dir: dir, ens: s.ens, base: base, hooks: s.hooks, tokens: s.tokens, flags: append(strings.Fields(s.flags), nodeFlags...)}
+	c := &Cluster{dir: dir, ens: s.ens, base: base, hooks: s.hooks, tokens: s.tokens, zones: s.zones, flags: append(strings.Fields(s.flags), nodeFlags...)}
 	sh("mkdir -p %s/run; mount -t tmpfs -o mode=700 none %[1]s/run", dir)
 	for range s.nodes {
 		if n := c.addNode(); s.disk != "" {

@@ -5,6 +5,7 @@ package main
 // A story of one show that is exported, deleted and imported, while the commands and the nodes are killed.
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -94,7 +95,31 @@ func (s *story) interruptAndFinish(args ...string) {
 		expect("P171", codeOf(x) == "PREFIXCLOSED", "in %s, a sale in half a show got %v", s.name, x)
 		out, _ := s.cli(patience, "status")
 		expect("P171", strings.Contains(out, "show:"), "in %s, status does not name the closed prefix: %s", s.name, oneLine(out))
+		s.copyHalfAShow(args[0])
 	}
 	out, code := s.cli(2*patience, args...)
 	expect("P172", code == 0, "in %s, the second %s exits %d: %s", s.name, args[0], code, oneLine(out))
+}
+
+// copyHalfAShow tries to list, watch and export a closed prefix.
+func (s *story) copyHalfAShow(command string) {
+	g, backup := s.gates[0], filepath.Join(s.home, "half-"+command)
+	for _, scan := range []string{"SCAN 0", "SCAN 0 MATCH show:*"} {
+		dialogue{g, "P171"}.says("PREFIXCLOSED", "%s", scan)
+	}
+
+	c := dial(g.addr())
+	need(c != nil, "%s takes no connection", g)
+	defer c.Close()
+	var heard []any
+	for err := c.send(2*time.Second, []string{"SUBSCRIBE", "watch:show:"}); err == nil; {
+		var x any
+		x, err = c.read()
+		heard = append(heard, x)
+	}
+	expect("P171", !strings.Contains(fmt.Sprint(heard), `"snapshot"`), "in %s, a subscriber of half a show got %s", s.name, oneLine(fmt.Sprint(heard)))
+
+	s.require("backup", backup)
+	_, err := export(backup, "show:")
+	expect("P171", err != nil, "in %s, half a show was exported", s.name)
 }

@@ -112,6 +112,21 @@ var stories = map[string]func(*story){
 	"feed":            feedThroughFaults,
 	"show":            showOutAndIn,
 	"userlimit":       userAtItsLimit,
+	"anymajority":     anyMajority,
+	"lostzone":        lostZone,
+	"hotleader":       hotLeader,
+	"tightplans":      tightPlans,
+	"reserves":        reservedPayments,
+	"shares":          sellersShares,
+	"writelimit":      userAtItsRate,
+	"feedtrimmed":     feedTrimmed,
+	"feedrestored":    feedRestored,
+	"feedlost":        feedLost,
+	"exports":         exports,
+	"guardedlater":    guardedLater,
+	"readbehind":      readBehindAWrite,
+	"longpipelines":   longPipelines,
+	"lostreplies":     lostReplies,
 }
 
 // tell runs a scenario's stories one after another.
@@ -290,6 +305,18 @@ func (w goClient) till(args ...string) any {
 	}
 	return x
 }
+
+// untilAnswered sends a command until it has an answer that another copy would not change.
+func untilAnswered(t till, args ...string) (x any) {
+	until(patience, func() bool {
+		x = t(args...)
+		return !slices.Contains([]string{"conn", "TIMEOUT", "NOTAPPLIED"}, codeOf(x))
+	})
+	return x
+}
+
+// applied reports whether a reply is that of a basket that has applied.
+func applied(x any) bool { reply, _ := x.([]any); return len(reply) > 0 && reply[0] == int64(1) }
 
 func seats(prefix string, n int) (l []string) {
 	for i := range n {

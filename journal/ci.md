@@ -93,7 +93,7 @@ By then the simulator took 28 minutes of one core, which cannot pass Go's limit 
 | Look each neighbour up once in the check of support | about 1% | Kept. The clock could not tell either change from noise, so these are shares of profiles. |
 | Check only the peers that a step has touched | at most a fifth | Not built. The checker would have to believe the code about what it had touched. |
 | Split the package | none | Each part would get ten minutes of its own, but a newcomer would still wait for all. |
-| **A sample by default, and all with `-all`** | about five sixths | Chosen. It has the first tenth of each test's seeds or trials, and leaves out 20 long scripts. The gate and the planted bugs run all. |
+| **A sample by default, and all with `-all`** | about five sixths | Chosen. It has the first tenth of each test's seeds or trials, and leaves out 18 long scripts. The gate and the planted bugs run all. |
 
 A first version also cut two loops that made one story's 30 keys, and not 30 trials. That would have been another test, and not a sample.
 
@@ -105,3 +105,9 @@ A first version also cut two loops that made one story's 30 keys, and not 30 tri
 | `clusters` has 17 cores and six slots, where it had 14 and five. | Each cluster has as much as before. |
 | The migrations have a lane of their own, which takes 295 s. | Timing each slot showed that they held a fifth of all. Two take over five minutes each, cannot be split since their ports are fixed, and began late. |
 | The box office's tests build Tutti once, and not in each test. | They now take 259 s. |
+
+On 32 cores, and with other work on some of them, the gate then took **522 s**, of which the build was 57. That run failed, rightly, since `lab/kubernetes` did not compile. Its tests add about a minute to `modules`.
+
+| Lane | `clusters` | `sim` | `pure` | `static` | `migrations` | `timed` | `modules` | `clients`, then `race` | `plain` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Seconds | 464 | 442 | 432 | 351 | 269 | 264 | 264 | 223 and 209 | 82 |

@@ -151,11 +151,11 @@ func (c *conn) callBy(deadline int64, args ...string) any {
 	body := encode(args)
 	c.SetDeadline(time.Now().Add(10 * time.Second))
 	binary.Write(c, binary.LittleEndian, struct {
-		Length, ID           uint32
-		Flags                uint8
-		ReplyLimit           uint32
-		StartBy              int64
-		Caller, Payer, Place uint32
+		Length, ID                    uint32
+		Flags                         uint8
+		ReplyLimit                    uint32
+		StartBy                       int64
+		Caller, Payer, Place, Backlog uint32
 	}{Length: uint32(len(body)), Flags: hasTerms, StartBy: deadline})
 	c.Write(body)
 	c.r.Discard(replyHeader)

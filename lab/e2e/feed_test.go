@@ -389,6 +389,9 @@ func TestAGroupGetsAnErrorAfterALossOfData(t *testing.T) {
 	lost.Kill()
 	f.tutti("recover --lost " + lost.Name + " --yes")
 	f.tutti("recover --accept-data-loss --yes")
+	if s := f.status(); s.Recording != s.Ensembles {
+		t.Errorf("after the recovery, the feed is %+v", s)
+	}
 	f.tutti("open")
 	f.connect()
 	created := map[string]bool{}

@@ -28,7 +28,7 @@ func (o Operator) AddFeed(ctx context.Context, f admin.Feed) error {
 	if _, err := o.do(ctx, admin.Command{Verb: admin.AddFeed, Feed: f}); err != nil {
 		return err
 	}
-	status, err := o.awaitFeed(ctx, f.Name, true)
+	status, err := o.awaitFeed(ctx, f.Name, 0)
 	if err != nil {
 		return fmt.Errorf("the feed is added, but %w. See `tutti status`, and run this again until it succeeds", err)
 	}
@@ -36,8 +36,23 @@ func (o Operator) AddFeed(ctx context.Context, f admin.Feed) error {
 	return nil
 }
 
-// awaitFeed waits until a feed is listed and, if that is asked for, until every ensemble records it.
-func (o Operator) awaitFeed(ctx context.Context, name string, recorded bool) (f admin.FeedStatus, err error) {
+// awaitRecording follows a loss of data, which may have taken feeds from the ensembles that wait to be opened. No feed holds up the sale for long.
+func (o Operator) awaitRecording(ctx context.Context, s *admin.Status) {
+	excused := 0
+	for _, outage := range s.Unavailable {
+		if !isClosed(outage) {
+			excused += len(outage.Ensembles)
+		}
+	}
+	for _, f := range s.Feeds {
+		if _, err := o.awaitFeed(ctx, f.Name, excused); err != nil {
+			o.say("Warning: feed %s may miss the first writes, since %v.", f.Name, err)
+		}
+	}
+}
+
+// awaitFeed waits until a feed is listed, and all but so many ensembles record it.
+func (o Operator) awaitFeed(ctx context.Context, name string, excused int) (f admin.FeedStatus, err error) {
 	err = keepAsking(ctx, patience, func() error {
 		list, err := o.feeds(ctx)
 		at := slices.IndexFunc(list, func(s admin.FeedStatus) bool { return s.Name == name })
@@ -46,7 +61,7 @@ func (o Operator) awaitFeed(ctx context.Context, name string, recorded bool) (f 
 			return err
 		case at < 0:
 			return errors.New("the node that answers has not heard of it")
-		case recorded && list[at].Recording < list[at].Ensembles:
+		case list[at].Recording+excused < list[at].Ensembles:
 			return fmt.Errorf("only %d of %d ensembles are known to record it", list[at].Recording, list[at].Ensembles)
 		}
 		f = list[at]
@@ -97,7 +112,7 @@ func (o Operator) restoreFeeds(ctx context.Context, b *backup.Backup, cluster *a
 		}
 		var fresh admin.FeedStatus
 		if err == nil {
-			fresh, err = o.awaitFeed(ctx, f.Name, false)
+			fresh, err = o.awaitFeed(ctx, f.Name, cluster.Ensembles)
 		}
 		if err == nil {
 			err = o.restorePast(ctx, b, cluster, f, fresh.ID)
@@ -127,7 +142,8 @@ func (o Operator) restorePast(ctx context.Context, b *backup.Backup, cluster *ad
 	if trimmed {
 		o.say("Warning: feed %s has lost its oldest entries, since these nodes have less room for it.", name)
 	}
-	o.say("Each group of feed %s goes on from where it was at the backup. After the backup's last entry, it gets FEEDGAP until XGROUP SETID.", name)
+	o.say("Each group of feed %s goes on from where it was at the backup. After the backup's last entry, it gets FEEDGAP until XGROUP SETID. "+
+		"Entries older than %v are trimmed at once, and a group that needed those gets FEEDGAP sooner.", name, f.Keep)
 	return nil
 }
 

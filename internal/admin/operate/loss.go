@@ -66,6 +66,7 @@ func (o Operator) AcceptLoss(ctx context.Context, opt LossOptions) error {
 	if err := o.mendPrefixes(ctx, status); err != nil {
 		o.say("Warning: %v. `tutti open` tries again.", err)
 	}
+	o.awaitRecording(ctx, status)
 	status.Unavailable = slices.DeleteFunc(status.Unavailable, isClosed)
 	o.print().outages(status)
 	o.say("The cluster has a new name. Under the old one, clients can still use all other slots, but never these.")

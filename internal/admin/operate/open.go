@@ -24,6 +24,7 @@ func (o Operator) Open(ctx context.Context) error {
 		if err := o.mendPrefixes(ctx, status); err != nil {
 			return fmt.Errorf("nothing has been opened: %w", err)
 		}
+		o.awaitRecording(ctx, status)
 	}
 	plan, err := o.do(ctx, admin.Command{Verb: admin.Open, Generation: seen})
 	if err != nil {

@@ -8,8 +8,6 @@ import (
 	"iter"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/consumer"
 	"github.com/brightgate/tutti/internal/protocol/feed"
@@ -132,16 +130,16 @@ type feedReader struct {
 
 func (r *feedReader) next(ctx context.Context) (entries []*feed.Entry, err error) {
 	// A loop that cancels its context has still handled its last batch.
-	var acknowledging errgroup.Group
-	acknowledging.Go(func() error {
+	acknowledged := make(chan error, 1)
+	go func() {
 		_, err := r.group.Acknowledge(ctx, r.handled)
-		return err
-	})
+		acknowledged <- err
+	}()
 	// While it is behind, the two writes go together. If the first fails, the new entries come again as pending ones.
 	if ctx.Err() == nil && !r.mayHavePending && time.Now().Before(r.claimAt) {
 		entries, err = r.group.ReadAhead(ctx, consumer.Request{Consumer: r.Name, Count: r.Batch})
 	}
-	if err := cmp.Or(acknowledging.Wait(), err, ctx.Err()); err != nil {
+	if err := cmp.Or(<-acknowledged, err, ctx.Err()); err != nil {
 		return nil, err
 	}
 	switch {

@@ -129,7 +129,7 @@ var storeBugs = []mutant{
 	{"ballast-pause-never-ends", "the pause of one long shortage keeps the ballast from the next",
 		[]edit{{"store", "b.noteOutcome(false)", ""}}},
 	{"long-log-stays-long", "the segments that a log has given back are never removed",
-		[]edit{{"store", "if b.size() > wanted+wanted/4 {", "if false {"}}},
+		[]edit{{"store", "if b.size() > wanted+wanted/4 {", "if false {"}, {"store", "if b.bytes <= useful {", "if useful >= 0 {"}}},
 	{"growth-ignores-logs", "growth goes on although the snapshot is behind and the log is in the reserve",
 		[]edit{{"store", "s.slack()-s.garbage() < s.reserve() && s.behind()", "false"}}},
 	{"confirms-not-reserved", "a hold is counted without what its confirm may add",

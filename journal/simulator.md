@@ -102,3 +102,15 @@ And over a whole run:
 | `endure.go` | While a minority stays faulty, clients are served with no gap longer than 5.7 leases for each faulty node (2 s at the default lease), plus twelve messages and syncs. |
 | `hardship.go` | An ensemble goes on committing while most of its peers are slow, and nodes that reboot beside a faulty one are proven again. |
 | `subscribers.go` | After every frame, a subscriber has the state after that write, and no wait sleeps through a change. |
+
+## Planted bugs that had stopped failing
+
+A run of all 917 before release 0.5.0 caught 911. In each of the other six, a later rule had come to hide the planted one.
+
+| Bug | What hid it | What was done |
+|---|---|---|
+| `queued-write-saved-late`, `queued-seal-saved-late` | A follower's next tick saves the same reading of the clock. | The test now restarts the followers after 1 ms, and not 10. |
+| `promise-ignores-heartbeats` | The same tick. What is left is under half a lease, which an election's own delay hides. | It is deleted. The tick has a planted bug of its own. |
+| `long-log-stays-long` | A second rule removes the same segments. | It now takes out both. |
+| `overlap-prefer-goes-by-its-node` | A rebalance now writes the preferred node's record too. | A new test prefers another node instead. |
+| `chain-goes-on` | A gateway keeps its order even if a node does not. 100,000 seeds showed no failure. | The node's own test catches it, so the simulator does not. |

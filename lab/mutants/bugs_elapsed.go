@@ -26,8 +26,6 @@ var elapsedBugs = []mutant{
 		[]edit{{"protocol/ensemble", "p.sealer.freshened(p, elapsed.Copy(m.Elapsed, p.env.Mileage))", "elapsed.Copy(m.Elapsed, p.env.Mileage)"}}},
 	{"queued-seal-saved-late", "the same, for a seal",
 		[]edit{{"protocol/ensemble", "p.raiseClock(p.sealer.freshened(p, p.Clock))", ""}}},
-	{"promise-ignores-heartbeats", "the time for which followers were suspended since the last write is lost at an election",
-		[]edit{{"protocol/ensemble", "f.raiseClock(p.sealer.freshened(p, p.Clock))", ""}}},
 	{"heartbeat-dated-too-soon", "a heartbeat counts as if it had come before it did, so holds end early",
 		[]edit{{"protocol/core", "Arrived: h.mileage()", "Arrived: h.mileage() - 50_000"}}},
 	{"heartbeat-dated-too-late", "the time since the last heartbeat came is lost, if a follower takes its writes only afterwards",

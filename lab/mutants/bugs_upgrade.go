@@ -24,7 +24,7 @@ var upgradeBugs = []mutant{
 		[]edit{{"protocol/compat", "g.inUse.Store(uint32(release.Oldest))", "g.inUse.Store(uint32(stamp))"}}},
 	{"overlap-leaders-leave-no-date", "a rebalance that is repeated undoes a later prefer",
 		[]edit{{"protocol/root", "records = including(records, clone(s.Cluster))", ""}}},
-	{"overlap-prefer-goes-by-its-node", "a prefer that is repeated undoes a later rebalance",
+	{"overlap-prefer-goes-by-its-node", "a prefer that is repeated undoes a later one of another node",
 		[]edit{{"protocol/root", `(len(f.Nodes) == 0 || changesPlan(s, records))`, `len(f.Nodes) == 0`}}},
 	{"overlap-prefer-beside-a-rebalance", "a rebalance that has waited for a node undoes a later prefer",
 		[]edit{{"protocol/root", "if ids := awaited(s); len(ids) > 0 {", "if ids := awaited(s); false {"}}},

@@ -43,6 +43,8 @@ func (m mutant) suite() string {
 		return "./client"
 	case pkg == "redis/lua":
 		return "./internal/redis/script" // The language is tested with its libraries.
+	case strings.HasPrefix(m.name, "chain-"):
+		return "./internal/redis/resp" // A simulated gateway keeps its order even if a node does not.
 	case pkg == "redis/tunnel":
 		return "./internal/redis/resp" // It is tested with the clients that it must give way to.
 	case pkg == "store/legacy":

@@ -48,7 +48,7 @@ func TestAQueuedMessageMakesAHoldNoLaterThoughTheFollowersRestart(t *testing.T) 
 					s.pass(time.Second)
 					s.drop(all(messages, from(leader), not(kind(c.queued))))
 					s.mend(queue)
-					s.pass(10 * ms)
+					s.pass(ms) // Their next tick would save the same reading.
 					s.require(c.restartFirst || followers[0].peer(0).Mark == leader.peer(0).Mark, "the message was not taken")
 					leader.crash()
 					restartIf(!c.restartFirst)

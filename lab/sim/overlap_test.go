@@ -59,6 +59,22 @@ func TestARepeatOfAPreferOrARebalanceUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+// The second leaves the first one's node as it was, so only the plan shows that the repeat comes too late.
+func TestARepeatOfAPreferUndoesNoLaterOneOfAnotherNode(t *testing.T) {
+	t.Parallel()
+	const ensembles = 10
+	tell(t, fleetOf(5, 5, ensembles), func(s *story) {
+		prefer := func(n *node, since meta.Revision) error { return s.give(root.Prefer(n.name, ensembles), n.name, since) }
+		first, second := s.nodes[0], s.nodes[1]
+		s.require(prefer(first, 0) == nil, "the story needs a node that has been preferred")
+		s.settle()
+		since := s.latest.Revision
+		s.require(prefer(first, 0) == nil && prefer(second, 0) == nil, "a command is refused")
+		err := prefer(first, since)
+		s.require(errors.Is(err, root.ErrSuperseded) && s.preferredBy(second) == ensembles, "the repeat ends with %v", err)
+	})
+}
+
 // Elections write the records that hold the preferred leaders.
 func TestAPreferThatWasLostWithTheRootsLeaderIsRepeated(t *testing.T) {
 	t.Parallel()

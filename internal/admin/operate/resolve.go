@@ -24,7 +24,8 @@ func (o Operator) ListUnresolved(ctx context.Context) error {
 		case r.Needs == "apply":
 			evidence = "a part of it has been applied, so only the verdict apply is accepted"
 		case r.Needs == "release":
-			evidence = "a part of it was never prepared or has been released, so only the verdict release is accepted"
+			evidence = "a part of it is not waiting, so only the verdict release is accepted. If all the keys below are in slots that were given up, " +
+				"it may still have taken effect elsewhere: go by your own record, and replay them"
 		case r.CommitSurvives:
 			evidence = "a copy of its commit survives, so it very probably took effect"
 		}

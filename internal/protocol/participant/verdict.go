@@ -30,13 +30,13 @@ type Orphan struct {
 
 var (
 	errMustApply   = errors.New("a part of that request has been applied, so releasing the others would tear it; give the verdict apply")
-	errMustRelease = errors.New("a part of that request was never prepared or has been released, so applying the others would tear it; give the verdict release")
+	errMustRelease = errors.New("a part of that request is not waiting, so applying the others could tear it; give the verdict release")
 )
 
 // Verdict returns one, unless it would leave the request applied in part. The Orphan must be gathered from every ensemble.
 //
 // A remnant stays until all the parts are applied. So if there is none, no part in a sound slot has been, and one that is not marked
-// there was never prepared or has been released. If all those are marked, either verdict is the same for all.
+// there was never prepared or has been released. The exception is a request that was finished, of which a slot that was given up has an old mark. If all those are marked, either verdict is the same for all.
 func (o *Orphan) Verdict(apply bool) (Verdict, error) {
 	isMissing := func(slot int) bool {
 		return !slices.ContainsFunc(o.Parts, func(p basket.CommittedPart) bool { return p.Slot == slot })

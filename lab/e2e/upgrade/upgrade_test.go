@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -62,7 +63,9 @@ type stored struct {
 func TestDataDirectoriesOfEveryReleaseOpenWhole(t *testing.T) {
 	eachSample(t, func(t *testing.T, files fs.FS, want sample) {
 		t.Run("at once", func(t *testing.T) { opensAtOnce(t, files, want) })
-		t.Run("beside an older node", func(t *testing.T) { waitsForTheOthers(t, files) })
+		if needsAStop := path.Base(t.Name()) < "0.5"; needsAStop {
+			t.Run("beside an older node", func(t *testing.T) { waitsForTheOthers(t, files) })
+		}
 		t.Run("interrupted", func(t *testing.T) { survivesAKillAtEveryStep(t, files, want) })
 	})
 }

@@ -143,7 +143,7 @@ At first a backup had only the feeds' terms, since a restore undoes what readers
 | Other numbers of ensembles? | The feed starts empty, with a warning. | Entries would need new ids, and groups new positions. |
 | Fewer nodes? | The newest entries that fit. Pages are sent newest first, so a shelf has no hole wherever they stop. | Trimming afterwards: 200 full nodes restored onto five would not fit in memory meanwhile. |
 
-Two guesses were wrong. I left the catalog to the leaders' usual look at the metadata, and had the restore wait until each had a shelf. But now the restore itself writes shelves, so it waited for nothing, and an independent test lost the first 200 writes of a cluster that was opened at once. The restore now writes the catalogs. And the feeds' terms came from a survey of all nodes before each cut, which would wait for a frozen one. They now come from the cut's own catalogs.
+Two guesses were wrong. I left the catalog to the leaders' usual look at the metadata, and had the restore wait until each had a shelf. But now the restore itself writes shelves, so it waited for nothing, and an independent test lost the first 200 writes of a cluster that was opened at once. The restore now writes the catalogs. And the feeds' terms came from a survey of all nodes before each cut, which would wait for a frozen one. I took them from the cut's own catalogs next, but those lag, so a feed that had just been removed came back. They now come with the other settings, from the latest metadata of any node in the cut.
 
 Another independent test found a restored reader spinning, where it should have got null. It took a position's version of zero for "not blocked". Before restores, a position that blocked had always been stored.
 

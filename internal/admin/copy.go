@@ -58,6 +58,7 @@ func (t *Transfer) makeCut(ctx context.Context, path string) (*madeCut, error) {
 			}
 			if s := made.Settings; s != nil {
 				t.HealAfter, t.ResumeAfter, t.ResumeWithMajority, t.Zoning = s.HealAfter, s.ResumeAfter, s.ResumeWithMajority, s.Zoning
+				t.Feeds = s.Feeds
 			}
 			return made, nil
 		}

@@ -85,12 +85,13 @@ type cutResult struct {
 	Settings   *changeable `json:",omitzero"`
 }
 
-// changeable is the settings of `tutti set`, as a node has them at some revision of its metadata.
+// changeable is the settings of `tutti set` and `tutti feed`, as a node has them at some revision of its metadata.
 type changeable struct {
 	Revision               meta.Revision
 	HealAfter, ResumeAfter time.Duration
 	ResumeWithMajority     bool
 	meta.Zoning
+	Feeds []meta.Feed `json:",omitempty"`
 }
 
 func (c *changeable) orLater(other *changeable) *changeable {
@@ -221,7 +222,7 @@ func (p *pins) order(ctx context.Context, o cutOrder) (result cutResult, err err
 		return result, err
 	}
 	state := p.node().Meta()
-	result.Settings = &changeable{state.Revision, state.Cluster.HealAfter, state.Cluster.ResumeAfter, state.Cluster.ResumeWithMajority, state.Cluster.Zoning}
+	result.Settings = &changeable{state.Revision, state.Cluster.HealAfter, state.Cluster.ResumeAfter, state.Cluster.ResumeWithMajority, state.Cluster.Zoning, state.Cluster.Feeds.List()}
 	result.Generation = state.Name().Generation
 	if pinnedIn > state.Cluster.Generation {
 		result.Generation = max(result.Generation, pinnedIn)

@@ -29,6 +29,8 @@ const (
 type Transfer struct {
 	// Leaders is the cluster as it was at the start, by one node's word. Each cut brings its settings up to date.
 	*Leaders
+	// Feeds are those of the latest cut.
+	Feeds  []meta.Feed
 	client *Client
 	caller rpc.Caller
 	// turn is held by an import that is being sent again after a stall.

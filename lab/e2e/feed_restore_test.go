@@ -110,3 +110,14 @@ func TestARestoredGroupThatWaitsForAPendingEntryGetsNull(t *testing.T) {
 		t.Error("the key's second entry does not come alone before the gap")
 	}
 }
+
+func TestABackupHasTheFeedsAsTheyWereLastSet(t *testing.T) {
+	f, backup := startFed(t, devcluster.Config{Nodes: 3, Ensembles: 16}, "--max-memory 16MB"), filepath.Join(t.TempDir(), "backup")
+	f.tutti("feed add gone --prefix other: --max-memory 1MB")
+	f.tutti("feed add seats --prefix hall: --keep 9h")
+	f.tutti("feed remove gone")
+	f.tutti("backup " + backup)
+	if list := f.restored(backup).tutti("feed list"); strings.Contains(list, "gone") || !strings.Contains(list, "9h") || !strings.Contains(list, `group "g"`) {
+		t.Errorf("the restored feeds are:\n%s", list)
+	}
+}

@@ -14,10 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-// Feeds returns those that the cluster had.
-func (b *Backup) Feeds() []meta.Feed { return b.feeds.Feeds() }
-
-// LoadFeed gives one of them, which has been added under a new ID, its entries and its groups,
+// LoadFeed gives one of the Feeds, which has been added under a new ID, its entries and its groups,
 // in a cluster with the backup's number of ensembles. Room is for one copy of the entries.
 // It reports whether the oldest were left out, and tells progress how many ensembles are left.
 func (b *Backup) LoadFeed(ctx context.Context, f meta.Feed, newID uint64, room int64, target Target, progress func(left int)) (trimmed bool, _ error) {

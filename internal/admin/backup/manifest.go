@@ -39,6 +39,8 @@ type Manifest struct {
 	// Settings is nil in format 1.
 	Settings *Settings `json:"settings,omitempty"`
 	Users    []User    `json:"users,omitempty"`
+	// Feeds has their terms, which the ensembles may not have taken up yet. Their entries and groups are in the files.
+	Feeds []meta.Feed `json:"feeds,omitempty"`
 	// Every ensemble was captured at one instant, which is Started, by the cluster's clocks. In format 1,
 	// each was captured at an instant of its own, from Started to Finished.
 	Started  time.Time `json:"started"`

@@ -53,7 +53,7 @@ func (o Operator) describeCluster(ctx context.Context) (*admin.Transfer, *backup
 // refreshSettings follows a cut, since the node that described the cluster may be cut off from the root.
 func refreshSettings(m *backup.Manifest, cluster *admin.Transfer) {
 	m.Settings.HealAfter, m.Settings.ResumeAfter, m.Settings.Zoning = cluster.HealAfter, cluster.ResumeAfter, cluster.Zoning
-	m.Settings.ResumeWithMajority = cluster.ResumeWithMajority
+	m.Settings.ResumeWithMajority, m.Feeds = cluster.ResumeWithMajority, cluster.Feeds
 }
 
 // warnOfClosedSlots keeps an operator from replaying only what was sold after the backup's time.

@@ -104,7 +104,7 @@ func (o Operator) ListFeeds(ctx context.Context, asJSON bool) error {
 // restoreFeeds is safe to repeat. A feed for which there is no room does not hold up the sale.
 func (o Operator) restoreFeeds(ctx context.Context, b *backup.Backup, cluster *admin.Transfer) error {
 	var added []meta.Feed
-	for _, f := range b.Feeds() {
+	for _, f := range b.Feeds {
 		_, err := o.do(ctx, admin.Command{Verb: admin.AddFeed, Feed: admin.Feed{Name: f.Name, Prefixes: f.Prefixes, Keep: f.Keep, MaxMemory: f.MaxMemory}, Backup: b.ID()})
 		if rpc.Refused(err) {
 			o.say("WARNING: feed %s is NOT restored: %v.", f.Name, err)

@@ -16,10 +16,8 @@ import (
 // No ensemble records until the restore gives it a catalog, so its entries go on from the backup's last.
 // What the old cluster did after the backup is a gap at that place, and each group gets an error when it has come that far.
 
-// An Inventory is all that a backup has of feeds, apart from their pages. The zero Inventory is empty.
+// An Inventory is the shelves and the groups that a backup has. The zero Inventory is empty.
 type Inventory struct {
-	// feeds has the latest of each name, since ensembles may differ while a feed is being replaced.
-	feeds map[string]meta.Feed
 	// shelves is by the feed's ID, and then by ensemble.
 	shelves map[uint64]map[int]Shelf
 	groups  table.Table
@@ -27,29 +25,18 @@ type Inventory struct {
 
 // Note takes in one of an ensemble's entries, which must be OfFeeds.
 func (inv *Inventory) Note(ensemble int, e table.Entry) {
-	if inv.feeds == nil {
-		inv.feeds, inv.shelves = map[string]meta.Feed{}, map[uint64]map[int]Shelf{}
+	if inv.shelves == nil {
+		inv.shelves = map[uint64]map[int]Shelf{}
 	}
 	switch id, _, isPage := readName(e.Key); {
 	case e.Form() == table.GroupForm:
 		inv.groups.Apply(hidden(bytes.Clone(e.Key), bytes.Clone(e.Value), e.Version))
-	case bytes.Equal(e.Key, catalogName):
-		for _, f := range readCatalog(e).feeds {
-			if f.ID > inv.feeds[f.Name].ID {
-				inv.feeds[f.Name] = f
-			}
-		}
-	case !isPage:
+	case !isPage && !bytes.Equal(e.Key, catalogName):
 		if inv.shelves[id] == nil {
 			inv.shelves[id] = map[int]Shelf{}
 		}
 		inv.shelves[id][ensemble] = readShelf(&e)
 	}
-}
-
-// Feeds returns those that any ensemble recorded, in the order in which they were added.
-func (inv *Inventory) Feeds() []meta.Feed {
-	return slices.SortedFunc(maps.Values(inv.feeds), func(a, b meta.Feed) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // readName takes apart that of a shelf or a page.
@@ -70,7 +57,7 @@ type Restoration struct {
 	cutoff uint64
 }
 
-// Plan is for one of the Feeds. Room is for one copy of its entries in all the ensembles.
+// Plan is for one of the backup's feeds. Room is for one copy of its entries in all the ensembles.
 func (inv *Inventory) Plan(old meta.Feed, newID uint64, room int64) *Restoration {
 	var stocks []Stock
 	for shelf := range maps.Values(inv.shelves[old.ID]) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/feed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -24,11 +25,11 @@ func (l *leader) restored(room int64, lastLoss uint32) *leader {
 			stored = append(stored, e)
 		}
 	}
-	fresh, plan := &leader{now: l.now, seq: l.seq}, inventory.Plan(inventory.Feeds()[0], seats.ID, room)
+	fresh, plan := &leader{now: l.now, seq: l.seq}, inventory.Plan(seats, seats.ID, room)
 	for _, e := range slices.Repeat(append(plan.Entries(0, stored), plan.Groups(lastLoss)...), 2) {
 		fresh.run(restoring{e})
 	}
-	fresh.run(restoring{Catalog(inventory.Feeds())})
+	fresh.run(restoring{Catalog([]meta.Feed{seats})})
 	return fresh
 }
 

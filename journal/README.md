@@ -46,6 +46,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [planned-stop](planned-stop.md) | speaking to no older process; why a forgotten node is harmless; samples with baskets at every step |
 | [where-the-time-goes](where-the-time-goes.md) | whole orders on 200 machines: each stage beside its limit, what the machines do, and what breaks first |
 | [where-the-time-goes-now](where-the-time-goes-now.md) | the same after the remedies; shows that shared five nodes; what stands in the way |
+| [separate-machines](separate-machines.md) | 0.5.0 on many machines: power cuts, slow disks, growth from 5 to 40, the morning and the bad day |
 
 | The protocol | |
 |---|---|

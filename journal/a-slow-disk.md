@@ -23,4 +23,6 @@ A profile showed the cause. A node hands over 1,500 ensembles a second. Every le
 | Book each a turn | Not built. It would put the shared throttle a second in debt, and hold up the node's seals. |
 | **Each asks again after a delay of its own, of up to 100 ms** | With all the leaders on that node, the orders' p99 fell from 130 ms to 44 and 45, and the longest from 162 to 81 and 67. Those are one run before and two after. |
 
+On separate machines, plain holds then no longer stalled, but orders still took 3.1 s in one trial of two. That is L93.
+
 The same applies when such a node is drained or stopped. The last handovers can now end up to 100 ms later.

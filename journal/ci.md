@@ -111,3 +111,6 @@ On 32 cores, and with other work on some of them, the gate then took **522 s**, 
 | Lane | `clusters` | `sim` | `pure` | `static` | `migrations` | `timed` | `modules` | `clients`, then `race` | `plain` |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | Seconds | 464 | 442 | 432 | 351 | 269 | 264 | 264 | 223 and 209 | 82 |
+
+On two cores, in a clean clone and with a warm build cache, `go test ./...` took about 22 minutes. That is the sum of two parts, since files of the cache were deleted under the first. The longest packages were `lab/e2e` with 395 s and `lab/e2e/fleet` with 319, and the simulator took 178.
+One test failed, by [a bug in the root](l85-tests-on-a-busy-machine.md#a-sixth-on-two-cores).

@@ -25,6 +25,11 @@ Two were bugs of the product that had nothing to do with load, or only with its 
 
 Load alone did not bring the last one back. With each sleep made 15 ms late, the old stub took 36 s, and with 30 ms it failed, though with a `TIMEOUT` where we had seen `NOTAPPLIED`. The new one took 2 s for both.
 
+## A sixth, on two cores
+
+`fleet.TestALargeCopySurvivesInterruptions` failed in one `go test` of two, and the system was wrong. The node that `tutti prefer` had named was still set aside, so another led in its place. That one found the ensemble hot, and offered it to a third.
+The root asked only whether the *giver* was an operator's choice, and so replaced the preference for good. It now also asks that of the preferred node. `sim.TestThoseWhoLeadInPlaceOfAnOperatorsChoiceGiveNothingAway` fails without that.
+
 ## What is left
 
 | Option | |

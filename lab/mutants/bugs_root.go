@@ -45,6 +45,8 @@ var rootBugs = []mutant{
 		[]edit{{"protocol/ensemble", "u.heldUp.campaigns >= maxHeldUp", "false"}}},
 	{"silent-founder-unreported", "only a leader reports that a founding view is held up",
 		[]edit{{"protocol/ensemble", "return lead, lead.Founder != 0", "return lead, false"}}},
+	{"heat-undoes-a-preference", "a hot ensemble is given away while the node that an operator chose for it is set aside",
+		[]edit{{"protocol/root", "chosen != nil && chosen.Gathers", "chosen != nil && false"}}},
 	{"founded-short-of-peers", "a founder that is down is left out although no node takes its place",
 		[]edit{{"protocol/root", "fix.keepFoundingListsWhole(r.now, lists)", ""}}},
 	{"leaders-known-only-by-the-root", "a leader that the root does not record is told to nobody else",

@@ -185,3 +185,22 @@ func TestAHotEnsembleServesOnIfEitherNodeDiesDuringItsCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestThoseWhoLeadInPlaceOfAnOperatorsChoiceGiveNothingAway(t *testing.T) {
+	t.Parallel()
+	onFiveWithForty(t, func(s *story) {
+		chosen := s.nodes[0]
+		s.order(root.Prefer(chosen.name, 40))
+		s.await("it leads all", func() bool { return len(s.ledBy(chosen)) == 40 })
+		lags["slightly late"](chosen)
+		s.sell(10*time.Second, s.ledByNoneOf(chosen))
+		s.pass(time.Second)
+		hot := s.ledBy(s.leader(0))
+		s.require(s.leader(0) != chosen && len(hot) > 2, "%v leads %d ensembles", s.leader(0), len(hot))
+		s.heatUp(2000, hot...)
+		s.pass(10 * time.Second)
+		for _, id := range hot {
+			s.require(s.latest.Ensemble(id).Preferred == chosen.id, "ensemble %d now prefers node %d", id, s.latest.Ensemble(id).Preferred)
+		}
+	})
+}

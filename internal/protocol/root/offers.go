@@ -29,6 +29,9 @@ func (r *Root) recordOffers(d *draft) {
 		if e == nil || e.Revision != offer.Seen || !settled(e) {
 			continue
 		}
+		if chosen := d.Node(e.Preferred); chosen != nil && chosen.Gathers {
+			continue // The giver only leads in place of an operator's choice.
+		}
 		giver, last := d.Node(e.Leader.Node), r.offers.takenAt[offer.To]
 		if giver == nil || giver.Gathers || r.now < last.until && last.from != giver.ID {
 			continue

@@ -113,3 +113,14 @@ These are single runs of `tutti scenario` at 4b16ce89, with 1,000 nodes and a le
 | `freeze --trials 2` | The frozen node's ensembles were written after 3.2 and 3.5 s, with one election each and none elsewhere. Other ensembles' hold p99 rose 1.8 times meanwhile, which misses the target of 1.5. |
 
 On five nodes, the full on-sale also ran through a freeze of 5 s. Its longest outage was 334 ms, and none of its 31 million answers was wrong.
+
+## A thousand nodes in 0.5.0
+
+These are single runs of `tutti scenario` on 20 and 24 cores of a busy machine, and both ended with every answer right. [The other scenarios](runs/release-0.5.0.md) ran earlier, when these two were cut off.
+
+| Scenario | Commit | Result |
+|---|---|---|
+| `gossip --nodes 1000 --lease 5s --trials 3 --pause 10s --quiet 5s` | 1c2efad5 | An idle node gossips 5 bytes a second. One change reached all in 208 ms, and a burst of 503 in 285. With no push and a fifth of the messages lost, it took 26 s. A node that had been cut off caught up with one message. 2.2 million answers were checked. |
+| `rebalance --faults --quiet 3s`, in which 200 nodes gain 40 | bb3f07e6 | 3,280 ensembles moved in 69 s, through 42 kills that met 2,950 changing views. No view went backwards in 921 checks. Of 15.7 million requests, 99 failed or were unknown, and the longest outage was 2.7 s. |
+
+We left out the gossip run's second half, which only times a naive design, by an edit. With it, an earlier run of 1,000 nodes was killed, and we suspect that it ran out of memory at 128 GB.

@@ -1,6 +1,6 @@
 # Every run of 0.5.0 beside 0.4.0
 
-[Performance](../../docs/performance.md) has the commands and the medians. The releases took turns, 0.4.0 (7d5a5695) first. No run was dropped.
+[Performance](../../docs/performance.md) has the commands and the medians. The releases took turns, 0.4.0 (7d5a5695) first. No run was dropped. The manual's figures are from [the final runs](#the-final-runs-at-d82f043b) and those after them.
 Orders were measured twice, because the gateway's handling of overload changed after the first set. It was settled beforehand that the second would count, better or worse.
 
 ## Orders, first set, at 5d055793
@@ -137,3 +137,182 @@ The cores waited for the host for 113, 168 and 6 s during the runs of 0.4.0, and
 | fleet | 0.5.0 | 7.29 6.91 7.1 | 20.73 17.66 18.94 | 29.44 23.3 17.92 | 7.23 6.59 7.68 | 499569 499537 499683 | 16965 16944 16986 | 13.82 13.67 13.93 | 26.75 26.47 26.96 |
 | fleet-writes | 0.4.0 | 14.21 17.92 14.46 | 66.56 52.73 62.98 | 86.02 69.63 69.63 | | | 137287 123753 135563 | 14.3 13.54 13.86 | 104 109 102 |
 | fleet-writes | 0.5.0 | 14.46 14.46 14.85 | 62.98 65.02 61.44 | 82.94 79.87 92.16 | | | 194450 199679 195031 | 14.64 14.58 14.64 | 75.3 73.02 75.06 |
+
+## The final runs, at d82f043b
+
+"Wait" is the seconds for which the 32 cores, in all, waited for the machine's host. Times are in milliseconds. To save time we left out the peak of the mix, and 0.4.0 with other clients or rates.
+
+- A load of single commands has: hold p50, hold p99, the same in the first second, read p99, reads/s, wins/s, busy cores, and µs a request.
+- A client's sale has: offered, won, p50, p99, the p99 before and after the sell-out, the follow-ups' p99, µs a request, unanswered, and errors.
+
+The wait does not explain all the spread. Turn 2 of 0.5.0 waited little, but each write took a third more CPU than in turn 1. We did not find out why.
+
+```
+# 0.4.0, turn 1: wait 158, all of it in the single commands
+0.4.0 quiet 1.85 2.85 3.2 0.92 19193 768 3.35 168
+0.4.0 full 6.53 15.36 14.97 9.21 1499112 48844 7.8 5.04
+0.4.0 reads 6.85 13.95 13.44 4.42 3258012 7481 8.27 2.53
+0.4.0 writes 7.42 20.22 40.45 0 0 264251 10.26 38.83
+0.4.0 quiet-baskets 5.44 8.32 8.32 1.04 19186 685 6.37 321
+0.4.0 baskets 28.16 101 133 0 0 9046 10.57 1169
+0.4.0 fleet 12.03 27.14 40.96 9.6 499303 16941 13.74 26.62
+0.4.0 fleet-writes 15.74 78.85 100 0 0 126202 14.12 112
+0.4.0 rueidis 2400 302 7009 14094 14089 0 14109 13195 11337 0
+# 0.5.0, turn 1: wait 9
+0.5.0 quiet 1.42 2.3 2.37 0.76 19196 774 2.25 113
+0.5.0 full 2.43 5.95 13.95 1.85 1499742 48953 9.37 6.05
+0.5.0 reads 1.89 4.61 5.5 1.92 3245620 7452 10.29 3.16
+0.5.0 writes 7.74 19.45 35.33 0 0 390295 12.98 33.26
+0.5.0 quiet-baskets 3.87 5.89 6.53 0.85 19187 677 4.47 225
+0.5.0 baskets 38.4 131 154 0 0 9910 11.45 1155
+0.5.0 fleet 7.36 21.76 21.76 8.57 499573 16978 13.94 26.99
+0.5.0 fleet-writes 15.23 71.68 95.23 0 0 178102 14.67 82.4
+0.5.0 rueidis 2400 1537 8.35 33.6 15.4 35.7 34.2 2643 0 0
+0.5.0 rueidis 4800 3024 15.5 75.9 34.1 79.3 76.5 1565 0 0
+0.5.0 rueidis -sell-out=false 3600 2773 10.5 20.6 21.3 0 21.2 1906 0 0
+0.5.0 rueidis -sell-out=false 4800 3711 14.2 25.4 25.4 0 26 1522 0 0
+0.5.0 rueidis -sell-out=false 12000 5763 1791 3732 3732 0 3745 1124 0 0
+0.5.0 ioredis 2400 1510 9.05 34.4 14.9 37.3 35.1 2715 0 0
+0.5.0 rueidis-pool 3600 2294 8.7 17.9 18.6 27 17.5 2077 0 0
+0.5.0 rueidis-pool 4800 2999 10.2 22.2 22.9 36.7 21.4 1667 0 0
+0.5.0 go 4800 3080 7.24 14.1 13.3 23.7 13.6 1231 0 0
+# 0.4.0, turn 2: wait 221, of which 216 in the single commands
+0.4.0 quiet 1.6 2.4 2.78 0.79 19194 769 1.82 91.17
+0.4.0 full 4.86 16.64 15.74 6.08 1499542 48898 8.7 5.62
+0.4.0 reads 3.97 9.86 9.47 3.42 3364777 7715 9.58 2.84
+0.4.0 writes 7.04 24.57 50.17 0 0 275400 10.89 39.53
+0.4.0 quiet-baskets 6.21 16.0 21.5 2.5 19185 675 6.17 311
+0.4.0 baskets 30.21 114 145 0 0 8994 11.19 1244
+0.4.0 fleet 25.09 66.56 73.73 30.21 498724 16879 11.43 22.17
+0.4.0 fleet-writes 28.93 113 150 0 0 75362 11.96 159
+0.4.0 rueidis 2400 242 7683 14534 14536 0 14618 15278 12098 0
+# 0.5.0, turn 2: wait 16
+0.5.0 quiet 1.7 3.07 3.68 0.9 19197 768 2.17 109
+0.5.0 full 2.91 9.09 18.69 3.13 1499706 48943 9.74 6.29
+0.5.0 reads 1.92 5.18 6.66 2.37 3074261 7086 10.44 3.39
+0.5.0 writes 9.98 28.16 52.22 0 0 292060 12.83 43.94
+0.5.0 quiet-baskets 4.86 7.62 8.96 1.38 19186 683 5.16 259
+0.5.0 baskets 48.64 154 180 0 0 8930 11.05 1238
+0.5.0 fleet 8.13 25.6 25.09 10.37 499424 16970 13.85 26.81
+0.5.0 fleet-writes 17.41 83.97 95.23 0 0 155887 14.61 93.73
+0.5.0 rueidis 2400 1537 9.09 38.1 18.7 42 38.8 2787 0 0
+0.5.0 rueidis 4800 3044 17.8 96.7 34.2 103 96.9 1573 0 0
+0.5.0 rueidis -sell-out=false 3600 2759 12.7 23.4 23.4 0 23.8 1926 0 0
+0.5.0 rueidis -sell-out=false 4800 3701 18.2 36.2 36.3 0 37.7 1539 0 0
+0.5.0 rueidis -sell-out=false 12000 6262 1368 2983 2986 0 2993 1008 0 0
+0.5.0 ioredis 2400 1538 8.98 36 16.1 38.5 36.3 2617 0 0
+0.5.0 rueidis-pool 3600 2282 9.58 36.1 50.1 31.3 21.2 2120 0 0
+0.5.0 rueidis-pool 4800 3044 15.2 54.3 64 68.2 48.3 1731 0 0
+0.5.0 go 4800 3024 8.05 21.2 23.2 33.7 19.8 1313 0 0
+# 0.4.0, turn 3: wait 15
+0.4.0 quiet 1.63 2.69 2.72 0.78 19192 772 2.44 122
+0.4.0 full 3.36 6.66 12.16 3.1 1499612 48914 9.36 6.04
+0.4.0 reads 2.88 6.14 6.46 2.46 3542926 8087 10.3 2.9
+0.4.0 writes 6.72 16.89 35.84 0 0 292300 11.14 38.12
+0.4.0 quiet-baskets 4.54 7.17 11.26 0.86 19185 681 5.28 266
+0.4.0 baskets 28.41 102 135 0 0 9284 11.73 1263
+0.4.0 fleet 9.47 25.09 31.23 8.83 499472 16938 14.41 27.9
+0.4.0 fleet-writes 14.97 108 115 0 0 114274 14.24 125
+0.4.0 rueidis 2400 321 6773 14051 14036 0 14064 13109 11427 0
+# 0.5.0, turn 3: wait 543, of which 413 in the single commands and 111 in the sales of rueidis at its defaults
+0.5.0 quiet 1.46 2.59 2.81 0.81 19195 773 1.49 74.72
+0.5.0 full 2.91 9.34 11.78 3.42 1499679 48915 9.39 6.06
+0.5.0 reads 2.24 5.38 5.7 2.17 3126085 7181 10.17 3.25
+0.5.0 writes 9.98 23.55 30.72 0 0 308284 12.78 41.46
+0.5.0 quiet-baskets 4.74 7.62 8.32 1.18 19185 678 5.09 256
+0.5.0 baskets 44.54 154 186 0 0 9219 11.07 1200
+0.5.0 fleet 116 1180 82.94 1130 448280 15139 6.67 14.39
+0.5.0 fleet-writes 64.51 397 434 0 0 35411 6.39 181
+0.5.0 rueidis 2400 1505 9.62 70.3 16.1 78.2 66.5 2636 0 0
+0.5.0 rueidis 4800 2288 681 2496 551 2550 2509 1539 0 0
+0.5.0 rueidis -sell-out=false 3600 2782 15.1 50.9 50.1 0 52.4 1877 0 0
+0.5.0 rueidis -sell-out=false 4800 3748 22.7 62.3 61.7 0 62.5 1514 0 0
+0.5.0 rueidis -sell-out=false 12000 4555 3111 5979 5981 0 5970 1162 0 0
+0.5.0 ioredis 2400 1531 9.54 37.7 16.9 39 38.4 2624 0 0
+0.5.0 rueidis-pool 3600 2303 9.06 45.7 55.4 27.8 24.4 2001 0 0
+0.5.0 rueidis-pool 4800 3025 12.2 45.6 53.9 54.6 43.6 1600 0 0
+0.5.0 go 4800 3062 11.7 30.3 26.2 60.7 30.4 1140 0 0
+```
+
+## Valkey, the first version and a stalling disk, at 434814a1
+
+Each release ran its own `bench`, for 4 s, with the servers on five cores, or on 16 for TLS. Valkey's store had lost the mark that keeps the audit from reading its timers, so that was mended first.
+
+- A line with `peak-` has: requests/s, wins/s, hold p50, hold p99, read p99, µs a request, and requests that failed.
+- The others are of `tutti bench`, and have: hold p50, hold p99, read p99, reads/s, wins/s, and requests that failed or were never sent.
+
+```
+# 0.4.0, Valkey and 8b4f5f1, turn 1: wait 72
+0.4.0 tutti-gateway peak-writes 49225 48680 81.9 188 0 76.8 0
+0.4.0 tutti-gateway peak-mix 214467 7621 18.4 43.5 41 18.1 0
+valkey-majority peak-writes 47589 47116 82.9 195 0 93.3 0
+valkey-majority peak-mix 427871 14800 26.4 65 24.8 9.85 0
+8b4f5f1 full 77.8 340 1212 1142125 37786 1857069
+8b4f5f1 writes 37.4 117 0 0 60827 0
+# 0.5.0, turn 1: wait 147
+0.5.0 tutti-gateway peak-writes 88614 87518 45.6 115 0 46.4 0
+0.5.0 tutti-gateway peak-mix 320381 11200 12.3 28.7 29.2 14.2 0
+0.5.0 full 3.55 22.8 5.25 1499243 49345 0
+0.5.0 writes 14.5 30.2 0 0 216356 0
+stall calm 8.57 23.8 13.3 599047 21080 0
+stall stalled 4.99 16.3 8.96 598829 21077 0
+# 0.4.0, Valkey and 8b4f5f1, turn 2: wait 74
+0.4.0 tutti-gateway peak-writes 52792 52251 77.8 160 0 75.3 0
+0.4.0 tutti-gateway peak-mix 215914 7672 17.9 47.1 42.5 17.7 0
+valkey-majority peak-writes 46485 46005 85 188 0 91.7 0
+valkey-majority peak-mix 280982 9897 43.5 80.9 28.7 11.7 0
+8b4f5f1 full 80.9 385 1196 1160869 38383 1762270
+8b4f5f1 writes 31.5 92.2 0 0 70766 0
+# 0.5.0, turn 2: wait 123
+0.5.0 tutti-gateway peak-writes 89526 88458 46.1 100 0 46.8 0
+0.5.0 tutti-gateway peak-mix 234901 8329 16.9 36.9 35.8 16.8 0
+0.5.0 full 9.34 29.4 14 1499148 49273 0
+0.5.0 writes 8.83 30 0 0 328748 0
+stall calm 2.69 6.08 2.69 599727 21130 0
+stall stalled 6.4 15 8.13 599148 21120 0
+# 0.4.0, Valkey and 8b4f5f1, turn 3: wait 34
+0.4.0 tutti-gateway peak-writes 56333 55753 73.7 178 0 68.7 0
+0.4.0 tutti-gateway peak-mix 239202 8447 16.6 40.4 36.9 16.9 0
+valkey-majority peak-writes 38217 37827 70.7 229 0 90.9 86
+valkey-majority peak-mix 314391 10986 38.4 75.8 27.4 11 0
+8b4f5f1 full 60.4 166 827 1367794 44632 685071
+8b4f5f1 writes 28.2 84 0 0 78827 0
+0.4.0 tutti-tls peak-writes 369569 361685 9.98 32 0 30 0
+# 0.5.0, turn 3: wait 2.7
+0.5.0 tutti-gateway peak-writes 120910 119304 33.3 100 0 33.8 0
+0.5.0 tutti-gateway peak-mix 375504 13090 10.8 25.1 22.8 11.7 0
+0.5.0 full 2.59 8.19 2.53 1499284 49409 0
+0.5.0 writes 8 25.6 0 0 376538 0
+stall calm 2.05 3.65 1.5 599779 21122 0
+stall stalled 2.02 3.46 1.42 599766 21130 0
+0.5.0 tutti-tls peak-writes 403346 394091 8.96 41 0 29.1 0
+```
+
+## The three failures of scale
+
+[The manual](../../docs/performance.md#the-three-failures-of-scale) has the runs that ended. The freeze, the plain rebalance and the fleet are of 6302dc87. The cores waited 400 s during the freeze, 670 during the rebalance and 162 during the fleet's run. The hold p99 was 197, 38 and 332 ms even before their faults, so their latencies say little.
+
+Four runs gave no verdict. Both of their scenarios [passed later](../the-fleet.md#a-thousand-nodes-in-050).
+
+| Run | Commit | What happened |
+|---|---|---|
+| `rebalance --faults`, 200 nodes gain 40, twice | 6302dc87, 2ef5dd9b | We cut both off at 150 s, after 21 and 41 kills. The cores waited 961 and 1,019 s. |
+| `gossip --nodes 1000 --lease 5s` | 6302dc87 | It got SIGKILL after 186 s, a minute into the partition. We did not find the cause. |
+| The same without its naive half | 2ef5dd9b | We cut it off at 190 s, in the phase without a push. The cores waited 738 s, and 24 GB were in use. |
+
+We first guessed that nodes had grown and filled the memory, and then that gossip had slowed. Smaller runs on four cores show neither. The limits that we gave were too short, since a partitioned node's leaderships return at a pace that follows the lease.
+
+| On four cores; no answer was wrong | 0.4.0 | 0.5.0 |
+|---|--:|--:|
+| `gossip`, 100 nodes: a node's own memory in the partition, MB | 12.3 | 12.4 |
+| `gossip`, 400 nodes: one change reaches all; a burst does, ms | 295; 1,061 | 131; 921 |
+| The same with no push and 20% lost, s | 21 | 20 |
+| The whole run until its naive half, s | 241 | 245 |
+| `rebalance --faults`, 20 nodes gain 4: kills; seconds | 17; 44 | 26; 55 |
+| The same, 40 nodes gain 8, which moves 3,400 ensembles | | 26; 97 |
+
+## Single figures
+
+**Memory.** Five nodes of `tutti dev` on four cores stored 4.9 million keys by `MSET`, and we read their resident memory before and 10 s after. In turn, a key took 90.5, 92.2 and 93.1 bytes in 0.4.0, and 93.1, 93.1 and 91.2 at d82f043b.
+
+**Leaders in one zone.** With 15 nodes on four shared cores, zones 20, 40 and 60 ms apart and `--leaders-in a`, a hold's p99 from that zone was 34 ms. [An earlier run](../zones.md) had 27, and others 40 to 117 beside other work.

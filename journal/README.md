@@ -7,7 +7,8 @@ An "independent" check, review or audit was made by a language model that had no
 | Release 0.5.0 | |
 |---|---|
 | [limits-and-bugs](limits-and-bugs.md) | which known issues became assumptions, and why; what an independent review sent back |
-| [audit-of-095d6031](audit-of-095d6031.md) | an independent audit of 0.5.0: what held, and what it did not reach |
+| [audit-of-095d6031](audit-of-095d6031.md) | an earlier independent audit of 0.5.0: what held, and what it did not reach |
+| [audit-of-bb3f07e6](audit-of-bb3f07e6.md) | the last independent audit of 0.5.0: four broken promises, what held, and what it did not reach |
 | [one-way-to-hold](one-way-to-hold.md) | why the manual teaches only `CAS.DO`; what the old pattern did better; recipes that were tried; testing a page from its text |
 | [a-smaller-product](a-smaller-product.md) | why 0.5.0 cannot be as small as 0.4.0: where its lines came from, what was deleted, split and renamed, and what was kept |
 | [feeds](feeds.md) | entries as hidden keys; trimming by age across a node; where a group lives; two flaws of order that the simulator found |

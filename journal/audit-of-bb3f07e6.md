@@ -40,7 +40,7 @@ The cause is in the product, and is deliberate. A node that has been stopped twi
 | 0.5.0, without them | 0.23, 0.22 | 0.19, 0.20 |
 | 0.4.0, after the pauses | 0.21, 0.20 | 0.22, 0.20 |
 
-The guarantees allow "about 2 s" after nodes have been "stopped again and again". Two pauses of one node are enough, and 0.4.0 had no such exception. The audit's limit was left as it is, so this order of episodes can fail again.
+The guarantees allow "about 2 s" after nodes have been "stopped again and again". Two pauses of one node are enough, and 0.4.0 had no such exception. It is now known issue L94. The audit's limit was left as it is, so this order of episodes can fail again.
 
 ### P53: a pausing node led for 4.49 s
 
@@ -56,7 +56,7 @@ Both hold in the audit's own stories, which have one cell. The two reproducers h
 
 The list lacked eleven promises, which are now P156 to P165 and P174. Three were weaker than at 6302dc87, and other pages still gave the stronger form: hot ensembles during a rebalance, long pipelines on slow nodes, and L91. Those pages now agree.
 
-The first reading concluded that the changelog had everything that is weaker than in 0.4.0. That was wrong. It had compared the sentences that changed, and P52's exception is a new sentence. At bb3f07e6 the changelog does not have it.
+The first reading concluded that the changelog had everything that is weaker than in 0.4.0. That was wrong. It had compared the sentences that changed, and P52's exception is a new sentence. The changelog has gained it since bb3f07e6.
 
 ## Changes to the audit
 

@@ -316,3 +316,30 @@ We first guessed that nodes had grown and filled the memory, and then that gossi
 **Memory.** Five nodes of `tutti dev` on four cores stored 4.9 million keys by `MSET`, and we read their resident memory before and 10 s after. In turn, a key took 90.5, 92.2 and 93.1 bytes in 0.4.0, and 93.1, 93.1 and 91.2 at d82f043b.
 
 **Leaders in one zone.** With 15 nodes on four shared cores, zones 20, 40 and 60 ms apart and `--leaders-in a`, a hold's p99 from that zone was 34 ms. [An earlier run](../zones.md) had 27, and others 40 to 117 beside other work.
+
+## The shared morning
+
+These are three runs of ten minutes at d82f043b, with the load on cores 16 to 30. All missed, and no answer was wrong. Times are in milliseconds.
+
+| Run | Wait, s | Worst sale | Worst second | Median second | Seconds over 10 | Worst read p99 | Answered | Outage | Fans' share | Slow seconds with a slow bare sync | With over 20,000 bots' writes |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 6,615 | 32,506 | 32,506 | 3,572 | 599 | 32,506 | 91.637% | 15,220 | 64% | 570 of 600 | 312 |
+| 2 | 3,201 | 487 | 4,798 | 28.2 | 595 | 274 | 99.982% | 5,031 | 82% | 344 of 596 | 1 |
+| 3 | 8 | 49.2 | 42.0 | 6.0 | 57 | 31.7 | 100.000% | 314 | 94% | 2 of 58 | 1 |
+
+- In run 1 the host took 9 to 16 cores in the worst seconds. The brake did not hold the bots in 312 seconds, and we did not find out why.
+- In run 2, seconds 430 to 438 rose to 4.8 s, although the host took no more than around them, and the bots were held. That is not explained.
+- In run 3 the host took nothing, and the disk explains at most two seconds. Those of 20 ms or more were 0 (42), 9 (38), 10 (28), 14 (20), 15 (29), 42 (20), 81 (29), and the freeze at 300 (51). So the opening is the worst part.
+
+## The bad day
+
+These are at d82f043b, with a million seats and a sell-out. We made two runs of each, for want of time for a third. No request went unanswered. A sale's cell has won/s, p50 and p99.
+
+| Run | Wait, s | Calm | Beside the rival | 8,000 offered | A zone is lost | Its longest wait | Hot rows, s | Reboot, s | Power cut, s |
+|---|--:|---|---|---|---|--:|--:|--:|--:|
+| Far 1 | 8 | 941 72 655 | 984 78 513 | 2,968 1,262 7,295 | 799 256 1,250 | 1,339 | 6.1 | 0.1 | 7.1 |
+| Near 1 | 1 | 964 27 162 | 927 29 220 | 3,961 511 2,658 | 920 25 371 | 411 | 4.3 | 0.0 | 6.4 |
+| Far 2 | 1 | 902 114 424 | 944 76 521 | 3,182 1,014 5,980 | 876 194 932 | 1,051 | 2.2 | 6.6 | 7.0 |
+| Near 2 | 0 | 924 26 171 | 957 27 156 | 3,549 535 3,547 | 941 25 720 | 909 | 3.4 | 0.0 | 6.4 |
+
+Earlier single runs had these figures, near and far. With no sell-out: 5,376 and 4,978 won a second, a p99 of 82 and 165 ms, and a longest wait of 0.36 and 0.65 s when the zone was lost. With one: 276 and 511 ms, and 0.53 and 6.9 s. With one and 512 connections: 45 and 223 ms, and 0.41 and 0.69 s.

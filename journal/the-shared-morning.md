@@ -7,7 +7,7 @@ A range is that of the p99s of single seconds, without the first. Runs before th
 
 ## Where it stands
 
-[Three runs of ten minutes](runs/release-0.5.0.md#the-shared-morning) came last. On a calm host 57 of 600 seconds were slow, and the worst had 42 ms. On the busiest host the bots got free again.
+[Three runs of ten minutes](runs/release-0.5.0.md#the-shared-morning) came last. On a calm host 57 of 600 seconds were slow, and the worst had 42 ms. When the host was busiest, the bots got free again.
 
 **It is still missed.** The bots are now [found at once](floods-and-large-sales.md). These are all seven short runs since, of 34 to 110 s. No answer was wrong, and 100.000% of the requests were answered in each.
 

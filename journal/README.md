@@ -4,6 +4,9 @@ One file for each key decision: the problem, the options with their numbers, the
 true when they were written; [docs/](../docs) says what is true now. "The brief" is the statement of needs from which the project began.
 An "independent" check, review or audit was made by a language model that had not written the code in question.
 
+| Release 0.6.0 | |
+|---|---|
+
 | Release 0.5.0 | |
 |---|---|
 | [limits-and-bugs](limits-and-bugs.md) | which known issues became assumptions, and why; what an independent review sent back |

@@ -11,7 +11,7 @@ import (
 )
 
 // release is the newest section of CHANGELOG.md.
-const release = "0.5.0"
+const release = "0.6.0"
 
 func versionCommand() *cobra.Command {
 	return &cobra.Command{

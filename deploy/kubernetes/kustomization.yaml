@@ -7,4 +7,4 @@ resources:
 images:
   - name: tutti
     newName: registry.example.com/tutti # Build deploy/Dockerfile, and push it to your own registry.
-    newTag: 0.5.0
+    newTag: 0.6.0

@@ -60,7 +60,7 @@ func storedMarks() []byte {
 }
 
 func TestMarksAndClaimsAreStoredInTheFormsOfTheClustersVersion(t *testing.T) {
-	path := marksPath(compat.Release.Newest)
+	path := marksPath(compat.Release.Oldest)
 	want, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)

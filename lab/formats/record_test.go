@@ -21,7 +21,7 @@ func TestMain(m *testing.M) {
 		if err := record(filepath.Join("testdata", *release+".jsonl")); err != nil {
 			log.Fatal(err)
 		}
-		if err := os.WriteFile(marksPath(compat.Release.Newest), storedMarks(), 0o644); err != nil {
+		if err := os.WriteFile(marksPath(compat.Release.Oldest), storedMarks(), 0o644); err != nil {
 			log.Fatal(err)
 		}
 	}

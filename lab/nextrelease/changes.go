@@ -13,7 +13,7 @@ const core = "internal/protocol/core"
 var Changes = []overlay.Edit{
 	// 1. Add a version, once in a release.
 	{Dir: "cmd/tutti", From: `const release = "`, To: `const release = "after-`},
-	{Dir: "internal/protocol/compat", From: `var Release = Range{Oldest: 3, Newest: 3}`, To: `var Release = Range{Oldest: 3, Newest: 4}`},
+	{Dir: "internal/protocol/compat", From: `var Release = Range{Oldest: 3, Newest: 4}`, To: `var Release = Range{Oldest: 3, Newest: 5}`},
 
 	// 2. Give each new form a new tag. An old tag never changes its meaning.
 	{Dir: core, From: `writeTag = 'w'`, To: `writeTag = 'w'
@@ -44,13 +44,13 @@ var Changes = []overlay.Edit{
 		case tagBeat:`},
 
 	// 4. Write the new form only when the node's gate allows it.
-	{Dir: core, From: `e.open.saved += e.records.write(id, w, after)`, To: `if e.core.cfg.Gate.InUse() < 4 {
+	{Dir: core, From: `e.open.saved += e.records.write(id, w, after)`, To: `if e.core.cfg.Gate.InUse() < 5 {
 			e.open.saved += e.records.write(id, w, after)
 		} else {
 			body := append(appendProgress(nil, after), w.Records()...)
 			e.open.saved += e.records.save(partitionOf(id), appendSummed(e.records.start(summedWriteTag), body))
 		}`},
-	{Dir: core, From: `h.cfg.Net.Send(to, LeaseTraffic, h.buf)`, To: `if h.cfg.Gate.InUse() >= 4 {
+	{Dir: core, From: `h.cfg.Net.Send(to, LeaseTraffic, h.buf)`, To: `if h.cfg.Gate.InUse() >= 5 {
 			h.buf = codec.AppendBytes([]byte{tagSizedBeat}, h.buf)
 		}
 		h.cfg.Net.Send(to, LeaseTraffic, h.buf)`},

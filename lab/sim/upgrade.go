@@ -14,9 +14,9 @@ import (
 // a node makes them whenever its gate allows, and passes them on in all that it sends or saves once it has read any.
 
 var (
-	oldRelease  = compat.Release
-	nextVersion = oldRelease.Newest + 1
-	nextRelease = compat.Range{Oldest: oldRelease.Oldest, Newest: nextVersion}
+	nextRelease = compat.Release
+	nextVersion = nextRelease.Newest
+	oldRelease  = compat.Range{Oldest: nextRelease.Oldest, Newest: nextVersion - 1}
 )
 
 // RunUpgrades is Run with an operator who restarts nodes on either release, and keeps trying to finalize.

@@ -16,8 +16,11 @@ type Version uint8
 // So the data of versions 1 and 2 counts as this one's from the moment that it is opened.
 const Base Version = 3
 
+// V4 is the version of release 0.6.
+const V4 Version = 4
+
 // Release is the versions at which this program can run. CONTRIBUTING.md says how to add one.
-var Release = Range{Oldest: 3, Newest: 3}
+var Release = Range{Oldest: 3, Newest: 4}
 
 // ErrRelease means that only another release will do.
 var ErrRelease = errors.New("wrong release")

@@ -168,7 +168,7 @@ func TestThePlannedStopAndTheWayBack(t *testing.T) {
 		devtest.Must(t, o.restart(o.is, nodes...))
 		door := o.awaitUpgrade("--healthy")
 		o.hasEverySale(door)
-		o.comesToSay("upgrade status", "at version 3. No node knows a newer one")
+		o.comesToSay("upgrade status", "tutti upgrade finalize")
 		o.run("backup", t.TempDir())
 		for _, args := range [][]string{{"status"}, {"backup", t.TempDir()}, {"drain", "n0"}, {"recover", "--lost", "n0"}} {
 			o.isRefused(o.was, args...)

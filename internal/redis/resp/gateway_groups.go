@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"context"
+
 	"github.com/brightgate/tutti/internal/consumer"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/streams"
@@ -9,7 +11,7 @@ import (
 
 // This file makes a gateway's connection a streams.Connection.
 
-var errUndelivered = wire.Errorf(wire.Timeout, "memory is short, so any entries are pending and have not been sent; read them with the id 0, and a smaller COUNT")
+var errUndelivered = wire.Errorf(wire.Timeout, "memory is short, so any entries are pending and have not been sent; read them with a smaller COUNT, and with the id 0 unless you use NOACK")
 
 func (g *forwarder) Output() *wire.Output { return g.conn.out }
 
@@ -24,6 +26,12 @@ func (g *forwarder) Following() (commands []command.Args) {
 		commands = append(commands, g.ahead[at].args)
 	}
 	return commands
+}
+
+func (g *forwarder) BeforeSending(do func(context.Context)) {
+	g.conn.budget.Member.Stop()
+	do(g.conn.server.life)
+	g.conn.budget.Member.Start()
 }
 
 func (g *forwarder) WithGroup(feed, name string, run streams.GroupCommand) *wire.Error {

@@ -37,6 +37,8 @@ type Connection interface {
 	Output() *wire.Output
 	// WithGroup runs a command on a group of a feed, and writes its reply.
 	WithGroup(feed, name string, run GroupCommand) *wire.Error
+	// BeforeSending does more with the group, once the reply is written and nothing but a hang-up can keep it from the caller.
+	BeforeSending(func(context.Context))
 	// Following returns the commands of the same name that have been parsed, and come straight after the one in hand.
 	Following() []command.Args
 	HungUp() bool
@@ -165,7 +167,8 @@ func (s *Session) XReadGroup(args command.Args) *wire.Error {
 			return err
 		}
 	}
-	return s.withGroup(r.key, r.names, func(ctx context.Context, group *consumer.Group) (_ func(*wire.Output), err error) {
+	var acknowledge func(context.Context)
+	err = s.withGroup(r.key, r.names, func(ctx context.Context, group *consumer.Group) (_ func(*wire.Output), err error) {
 		var entries []*feed.Entry
 		// With NOACK, entries are pending only if an earlier command has failed. Its consumer would never ask for those.
 		if !wantsNew || r.noAck {
@@ -176,8 +179,9 @@ func (s *Session) XReadGroup(args command.Args) *wire.Error {
 				return (*wire.Output).NullArray, err
 			}
 		}
-		if wantsNew && err == nil && r.noAck {
-			_, err = group.Acknowledge(ctx, consumer.IDs(entries))
+		if wantsNew && r.noAck {
+			// The entries are sent even if this gets no answer, since it may apply all the same. If it does not, they come again.
+			acknowledge = func(ctx context.Context) { _, _ = group.Acknowledge(ctx, consumer.IDs(entries)) }
 		}
 		return func(out *wire.Output) {
 			if out.RESP3 {
@@ -190,6 +194,10 @@ func (s *Session) XReadGroup(args command.Args) *wire.Error {
 			writeFeedEntries(out, entries, false)
 		}, err
 	})
+	if err == nil && acknowledge != nil {
+		s.Connection.BeforeSending(acknowledge)
+	}
+	return err
 }
 
 // XPending serves XPENDING key group [[IDLE ms] start end count [consumer]].

@@ -26,9 +26,10 @@ func (u *usage) replace(old, now usage) {
 }
 
 // with adds a draft, of which some bytes are not shared. Confirms go to the keys or to the draft, never to both.
-func (u usage) with(draft usage, unshared int64) usage {
+// The room of the larger one's feeds is reserved already, and so is not needed again.
+func (u usage) with(draft usage, unshared, feeds int64) usage {
 	held := max(u.held+unshared, draft.held)
-	needed := max(held, u.needed, draft.needed)
+	needed := max(held-feeds, u.needed, draft.needed)
 	return usage{held, needed, needed - u.needed}
 }
 
@@ -71,7 +72,8 @@ func (s *step) account(h *hosted) {
 		// The two share whatever the repair has not changed. The rest is kept twice.
 		draft, drafted := needsOf(h.Draft), int64(h.Drafted())
 		unshared := min(drafted+int64(max(h.Keys.Copied(), h.Draft.Copied())), draft.memory.held)
-		*n = needs{n.memory.with(draft.memory, unshared), n.disk.with(draft.disk, drafted), n.records, n.feeds}
+		feeds := max(n.feeds, draft.feeds)
+		*n = needs{n.memory.with(draft.memory, unshared, feeds), n.disk.with(draft.disk, drafted, feeds), n.records, n.feeds}
 	}
 	s.needs.replace(&needs{}, n)
 	if owners := h.Keys.Owners(); owners != h.owners {

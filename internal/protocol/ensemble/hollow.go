@@ -21,7 +21,9 @@ func (m Mark) NamesState() bool { return !m.IsZero() && m != hollow }
 // mustHollow reports whether only its old state keeps this peer from catching up. Other drafts have had time to give way.
 func (s *sparing) mustHollow(source repair.Summary) bool {
 	p, env := s.peer, s.peer.env
-	fits := source.Bytes <= s.slightlyGrown() || int64(source.Bytes-p.Keys.Bytes()) <= env.Headroom+int64(s.drafted)
+	// The headroom leaves out what is reserved for feeds, whose entries may be most of the source.
+	forFeeds := max(env.Meta().Cluster.Feeds.Reserved()-p.Keys.Records().Feeds, 0)
+	fits := source.Bytes <= s.slightlyGrown() || int64(source.Bytes-p.Keys.Bytes()) <= env.Headroom+int64(s.drafted)+forFeeds
 	blocked := env.RepairRoom < 0 && s.hasLargeDraft() && env.largeRepair == p && env.Now >= env.largeRepairAt.Add(env.stall())
 	return fits && blocked && !p.View.Founding()
 }

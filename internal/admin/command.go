@@ -202,7 +202,7 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 	case SetZoning:
 		return root.SetZoning(c.PeersIn, c.LeadersIn)
 	case AddFeed:
-		return root.AddFeed(meta.Feed{Name: c.Feed.Name, Prefixes: c.Feed.Prefixes, Keep: c.Feed.Keep, MaxMemory: c.Feed.MaxMemory}, c.Backup != 0)
+		return root.AddFeed(meta.Feed{Name: c.Feed.Name, Prefixes: c.Feed.Prefixes, Keep: c.Feed.Keep, MaxMemory: c.Feed.MaxMemory})
 	case RemoveFeed:
 		return root.RemoveFeed(c.Feed.Name)
 	case SetHealAfter:

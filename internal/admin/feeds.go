@@ -33,6 +33,8 @@ type Feed struct {
 type FeedStatus struct {
 	Feed
 	ID uint64 `json:"id,string"`
+	// BeginsWithGap is set if each new group does, since the name has been used before or the cluster has been restored.
+	BeginsWithGap bool `json:"begins_with_gap,omitzero"`
 	// Recording counts the ensembles, of so many, whose leaders are known to record it. Entries is what those keep.
 	Recording int    `json:"recording"`
 	Ensembles int    `json:"ensembles"`
@@ -137,6 +139,7 @@ func (s *Server) surveyFeeds(ctx context.Context, silent func(*meta.Node) bool) 
 	all, standings := make([]FeedStatus, len(feeds)), map[uint64][]recorder.Standing{}
 	for i, f := range feeds {
 		status := FeedStatus{Feed: Feed{f.Name, f.Prefixes, f.Keep, f.MaxMemory}, ID: f.ID, Ensembles: state.Cluster.Ensembles}
+		status.BeginsWithGap = f.MayHaveLostGroups(state.Cluster.Generation)
 		// Nodes answer at different moments, so two may have served the same ensemble.
 		served := map[quorum.EnsembleID]bool{}
 		for _, byFeed := range reports {

@@ -19,6 +19,8 @@ const (
 	pollEvery = 25 * time.Millisecond
 	// leastChosen ensembles are looked up at the home together, in case other consumers have had the first ones' entries.
 	leastChosen = 64
+	// mostEntries is more than an ensemble keeps.
+	mostEntries = 1 << 28
 )
 
 // A view is what a process has heard of one group, and of its feed in each ensemble. All of it may be out of date.
@@ -304,11 +306,18 @@ func (v *view) noteDelivered(cursors []feed.Cursor) {
 func (v *view) plan(cursors []feed.Cursor, count int) (spans []feed.Span) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for _, c := range cursors {
-		if s := &v.sources[c.Ensemble]; count > 0 && s.run() > 0 && !(s.blocked && s.blockedAt == c.Version) {
-			span := feed.Span{Ensemble: c.Ensemble, From: s.delivered, Count: min(s.run(), count)}
-			spans, count = append(spans, span), count-span.Count
+	cursors = slices.DeleteFunc(cursors, func(c feed.Cursor) bool {
+		s := &v.sources[c.Ensemble]
+		return s.run() == 0 || s.blocked && s.blockedAt == c.Version
+	})
+	for i := 0; i < len(cursors) && count > 0; i++ {
+		s := &v.sources[cursors[i].Ensemble]
+		span := feed.Span{Ensemble: cursors[i].Ensemble, From: s.delivered, Count: min(s.run(), count)}
+		if s.backlog() > mostEntries {
+			// Its numbers leap, and may stand for a single entry. So it gets only its share.
+			span.Count = min(span.Count, max(count/(len(cursors)-i), 1))
 		}
+		spans, count = append(spans, span), count-span.Count
 	}
 	return spans
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/internal/protocol/feed"
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
@@ -64,6 +65,13 @@ func TestAfterARestoreAGroupGetsTheBackupsEntriesAndThenAnError(t *testing.T) {
 		t.Errorf("%d entries were left, and the export is %s", len(want), out)
 	}
 
+	var forgotten redis.XMessage
+	for range 50 {
+		f.do("SET hall:new 0")
+		forgotten = f.read("c", ">", 0)[0]
+		f.ack(forgotten)
+	}
+
 	// Sales begin before the readers do, and a second restore must not hide the first one's gap.
 	once := f.restored(backup)
 	once.expect("DBSIZE", "99")
@@ -82,8 +90,8 @@ func TestAfterARestoreAGroupGetsTheBackupsEntriesAndThenAnError(t *testing.T) {
 		r.expect("XGROUP CREATE feed:seats new 0", "OK")
 		r.expect("XREADGROUP GROUP new c STREAMS feed:seats >", "FEEDGAP")
 		r.do("XGROUP SETID feed:seats g $", "SET hall:new 1")
-		if got := told(r.read("c", ">", 0), "key"); !slices.Equal(got, []string{"hall:new"}) {
-			t.Errorf("after its gap, the group gets %q", got)
+		if got := r.read("c", ">", 0); !slices.Equal(told(got, "key"), []string{"hall:new"}) || secondNumber(got[0]) <= secondNumber(forgotten) {
+			t.Errorf("after its gap, the group gets %v, where the old cluster had %v", got, forgotten)
 		}
 	}
 
@@ -92,6 +100,41 @@ func TestAfterARestoreAGroupGetsTheBackupsEntriesAndThenAnError(t *testing.T) {
 	other.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "NOGROUP")
 	other.expect("XGROUP CREATE feed:seats g 0", "OK")
 	other.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "FEEDGAP")
+	other.do("XGROUP SETID feed:seats g 0", "SET hall:new 1")
+	if got := other.read("c", ">", 0); secondNumber(got[0]) <= secondNumber(forgotten) {
+		t.Errorf("with other ensembles, %v follows %v", got, forgotten)
+	}
+
+	// The old cluster may have had a feed that its backup lacks.
+	other.tutti("feed add later --prefix annex: --max-memory 1MB")
+	other.do("XGROUP CREATE feed:later g $")
+	other.expect("XREADGROUP GROUP g c STREAMS feed:later >", "FEEDGAP")
+}
+
+func secondNumber(m redis.XMessage) uint64 {
+	id, _ := feed.ParseID(m.ID, 0)
+	return id.Place
+}
+
+func TestAFeedThatIsRemovedAndAddedAgainBeginsWithAGap(t *testing.T) {
+	f := startFed(t, devcluster.Config{Nodes: 1, Ensembles: 4}, "--max-memory 4MB")
+	f.do("SET hall:a 1", "SET hall:a 2")
+	old := f.read("c", ">", 0)[1]
+	f.tutti("feed remove seats")
+	devtest.Must(t, f.Nodes()[0].Restart(f.ctx))
+	if out := f.tutti("feed add seats --prefix hall: --prefix annex: --max-memory 4MB"); !strings.Contains(out, "FEEDGAP") {
+		t.Errorf("feed add says only %s", out)
+	}
+	f.do("SET hall:a 3", "XGROUP CREATE feed:seats g $")
+	f.expect("XREADGROUP GROUP g c STREAMS feed:seats >", "FEEDGAP")
+	f.do("XGROUP SETID feed:seats g 0")
+	if got := f.read("c", ">", 0); !slices.Equal(told(got, "value"), []string{"3"}) || secondNumber(got[0]) <= secondNumber(old) {
+		t.Errorf("after %v, the new feed gives %v", old, got)
+	}
+
+	f.tutti("feed add seat --prefix other: --max-memory 1MB")
+	f.do("XGROUP CREATE feed:seat g $")
+	f.expect("XREADGROUP GROUP g c STREAMS feed:seat >", "<nil>")
 }
 
 func TestARestoredGroupThatWaitsForAPendingEntryGetsNull(t *testing.T) {

@@ -187,7 +187,7 @@ var storeBugs = []mutant{
 	{"growth-outruns-heartbeats", "a leader accepts any amount of growth until a heartbeat says that there is no room",
 		[]edit{{"protocol/ensemble", "return l.paceGrowth(changes)", "return kv.Done"}}},
 	{"draft-counted-beside-reserve", "a draft is counted on top of the room reserved for the holds that it replaces",
-		[]edit{{"protocol/core", "max(held, u.needed, draft.needed)", "max(u.needed+unshared, draft.needed)"}}},
+		[]edit{{"protocol/core", "max(held-feeds, u.needed, draft.needed)", "max(u.needed+unshared, draft.needed)"}}},
 	{"originals-outgrow-a-small-disk", "a repair saves as many old values at a time on a small disk as on a large one",
 		[]edit{{"protocol/ensemble", "min(2*table.MaxWriteBytes, int(s.peer.env.Margin))", "2 * table.MaxWriteBytes"}}},
 	{"originals-in-one-batch", "a step of a repair saves any amount of the values that it deletes",

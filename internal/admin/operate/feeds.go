@@ -33,6 +33,9 @@ func (o Operator) AddFeed(ctx context.Context, f admin.Feed) error {
 		return fmt.Errorf("the feed is added, but %w. See `tutti status`, and run this again until it succeeds", err)
 	}
 	o.say("Every ensemble records %s%s: %s.", feed.KeyPrefix, f.Name, termsOf(status.Feed))
+	if status.BeginsWithGap {
+		o.say("Readers may have missed entries of an earlier feed of that name, so each new group gets FEEDGAP until XGROUP SETID.")
+	}
 	return nil
 }
 
@@ -120,7 +123,7 @@ func (o Operator) restoreFeeds(ctx context.Context, b *backup.Backup, cluster *a
 		if err != nil {
 			return err
 		}
-		f.ID, f.Generation = fresh.ID, 0
+		f.ID, f.Generation, f.Reused = fresh.ID, 0, false
 		added = append(added, f)
 	}
 	return backup.StartFeeds(ctx, added, cluster.Ensembles, cluster.Import)

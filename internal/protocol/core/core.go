@@ -191,7 +191,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		Reaches: ensemble.Throttle{PerSecond: reachesPerSecond},
 	}
 	c.env = ensemble.Env{Step: &c.whole.Step, Host: &ensemble.Host{
-		Self: cfg.Self, Boot: cfg.Boot, Clock: cfg.Clock.Now, RoughTime: c.roughTime, Meta: c.Meta,
+		Self: cfg.Self, Boot: cfg.Boot, Clock: cfg.Clock.Now, RoughTime: c.roughTime, Meta: c.Meta, Gate: cfg.Gate,
 		Lost:         image.lost,
 		Leases:       lease.NewView(state.Cluster.Lease, now),
 		Margin:       int64(min(cmp.Or(cfg.BacklogBytes, leastMargin), leastMargin)),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
@@ -111,6 +112,8 @@ type Host struct {
 	Leases *lease.View
 	// Meta returns the node's metadata.
 	Meta func() *meta.State
+	// Gate says which formats the node may write.
+	Gate *compat.Gate
 
 	// KnowsTime is set if Wall is zero only for a moment, until the node's next tick.
 	KnowsTime bool

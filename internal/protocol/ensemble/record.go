@@ -10,7 +10,13 @@ import (
 // that of the write already. Only a request settles marks, so the transaction that ran last is the one that tells their fates.
 func (l *leadership) record(seq table.Seq, changes []table.Entry) []table.Entry {
 	p, env := l.peer, l.peer.env
+	if l.renewal.writing {
+		return changes // No client has changed those keys, and every reader gets a gap.
+	}
 	w := recorder.Write{Keys: &p.Keys, Horizon: l.expiry.horizon, Seq: seq, Now: p.times(env.Instant),
 		Applied: kv.Raw{Txn: &env.txn}.Applied(), Tips: env.Tips, Ensemble: p.id}
+	if env.Gate.InUse() >= 4 {
+		w.Generation = p.View.Generation
+	}
 	return l.recorder.Record(&w, changes, &env.recording)
 }

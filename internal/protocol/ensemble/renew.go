@@ -18,6 +18,8 @@ const renewalBytes = 64 << 10
 type renewal struct {
 	cursor   int
 	complete bool
+	// writing is set during its own writes.
+	writing bool
 }
 
 func (p *Peer) needsRenewal() bool {
@@ -52,7 +54,9 @@ func (r *renewal) tick(l *leadership) mono.Time {
 		if p.afford(savedSize(changes), true) != kv.Done {
 			return env.Now.Add(env.retry())
 		}
+		r.writing = true
 		l.write(changes, 0)
+		r.writing = false
 	}
 	r.cursor, r.complete = cursor, complete
 	return env.Now

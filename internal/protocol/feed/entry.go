@@ -1,8 +1,8 @@
 // Package feed defines what a feed's readers and the nodes say to each other. Package recorder is the nodes' side,
 // and package consumer the readers'.
 //
-// Each ensemble numbers its own entries of a feed, from zero and without gaps. A group's position in every ensemble,
-// and its pending entries, are kept in one ensemble: the feed's home.
+// Each ensemble numbers its own entries of a feed, one by one. The numbers leap where earlier ones may have been forgotten.
+// A group's position in every ensemble, and its pending entries, are kept in one ensemble: the feed's home.
 package feed
 
 import (
@@ -59,7 +59,7 @@ func ByEnsemble(a, b ID) int {
 	return a.Compare(b)
 }
 
-// Number returns how many entries that had recorded before.
+// Number returns the entry's number in its ensemble.
 func (id ID) Number() uint64 { return id.Place / slot.Count }
 
 // Compare orders ids as Redis does.

@@ -174,7 +174,7 @@ var faults = [...]string{
 	ManyPending: "ERR the group has as many pending entries as it may; acknowledge some with XACK",
 	Outside:     "NOPERM No permissions to access a key: the feed has keys that start with none of this user's prefixes",
 	NotOwner:    "NOPERM these credentials are read-only, and the group is another user's",
-	Lost:        "FEEDGAP the cluster has lost data or been restored, and entries that this group has not read may have gone" + remedy,
+	Lost:        "FEEDGAP the cluster has lost data or been restored, or the feed has replaced another of its name, so entries that this group has not read may have gone" + remedy,
 	Trimmed:     "FEEDGAP the feed has trimmed entries that this group has not acknowledged" + remedy,
 	HasPending:  "ERR the consumer has pending entries, which would be lost; give them to another with XAUTOCLAIM first",
 	Outdated:    "ERR the feed or the group was replaced meanwhile; send the command again",

@@ -61,9 +61,9 @@ type News struct {
 	Ensemble int
 	// Served is false, and the rest zero, unless the node leads the ensemble, and that records the feed.
 	Served bool
-	// First is the number of the oldest entry that is kept, and Next the one that a new entry would get.
+	// First is one above the number of the last entry that has been trimmed, and Next one above that of the newest.
 	First, Next uint64
-	// Entries start at the span's From. There are none if that is before First.
+	// Entries are the next from the span's From on. There are none if that is before First.
 	Entries []Entry
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // MaxFeeds is how many feeds a cluster may have.
@@ -20,8 +19,15 @@ type Feed struct {
 	Keep     time.Duration
 	// MaxMemory is what each node reserves for the entries of all its peers.
 	MaxMemory int64
-	// Generation is the latest that any ensemble had when the feed was added, or zero if it was added before a restore.
+	// Generation is the latest that any ensemble had when the feed was added, or zero in a cluster that has been restored.
 	Generation uint32
+	// Reused is set if a feed of its name has been removed. It needs cluster version 4.
+	Reused bool `json:",omitzero"`
+}
+
+// MayHaveLostGroups reports whether readers may have had groups of the feed's name that are gone, given its home's generation.
+func (f *Feed) MayHaveLostGroups(generation uint32) bool {
+	return f.Reused || generation > f.Generation
 }
 
 // Covers reports whether the feed records a key.
@@ -34,6 +40,9 @@ func (f *Feed) Covers(key []byte) bool {
 // Feeds is an encoded list of feeds. As a string, it leaves a Cluster comparable.
 type Feeds string
 
+// reusedBit shares a number with the generation.
+const reusedBit = 1 << 32
+
 // FeedsOf encodes a list.
 func FeedsOf(list []Feed) Feeds {
 	var b []byte
@@ -42,7 +51,11 @@ func FeedsOf(list []Feed) Feeds {
 		for _, prefix := range f.Prefixes {
 			b = codec.AppendBytes(b, prefix)
 		}
-		b = codec.AppendUint(codec.AppendInt(codec.AppendInt(b, f.Keep), f.MaxMemory), f.Generation)
+		generation := uint64(f.Generation)
+		if f.Reused {
+			generation |= reusedBit
+		}
+		b = codec.AppendUint(codec.AppendInt(codec.AppendInt(b, f.Keep), f.MaxMemory), generation)
 	}
 	return Feeds(b)
 }
@@ -54,7 +67,9 @@ func (fs Feeds) List() (list []Feed) {
 		for range r.Count(1) {
 			f.Prefixes = append(f.Prefixes, r.Text())
 		}
-		f.Keep, f.MaxMemory, f.Generation = time.Duration(r.Int()), r.Int(), quorum.ReadGeneration(&r)
+		f.Keep, f.MaxMemory = time.Duration(r.Int()), r.Int()
+		generation := r.Uint()
+		f.Generation, f.Reused = uint32(generation), generation&reusedBit != 0
 		list = append(list, f)
 	}
 	return list

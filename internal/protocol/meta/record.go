@@ -79,6 +79,8 @@ type Cluster struct {
 	// Required ahead, only while an upgrade is being finalized.
 	Version, Required compat.Version
 	Feeds             Feeds
+	// RemovedFeeds has their names, with spaces between. It needs version 4.
+	RemovedFeeds string
 }
 
 // Apply brings a node's gate up to the cluster's versions.
@@ -186,6 +188,8 @@ const (
 	zonedTag = 'Z'
 	// feedsTag and the Feeds come before any of those three.
 	feedsTag = 'F'
+	// removedTag and the RemovedFeeds come before that.
+	removedTag = 'R'
 )
 
 // Key implements Record.
@@ -213,16 +217,19 @@ func AppendRecord(b []byte, rec Record, at Revision) []byte {
 
 // ReadRecord decodes what AppendRecord wrote. The result is meaningless if r has failed.
 func ReadRecord(r *codec.Reader) Record {
-	if r.Skip(feedsTag) {
-		feeds := Feeds(r.Text())
-		rec := readRecord(r)
-		c, isCluster := rec.(*Cluster)
-		if r.Require(isCluster); isCluster {
-			c.Feeds = feeds
-		}
-		return rec
+	var removed, feeds string
+	if r.Skip(removedTag) {
+		removed = r.Text()
 	}
-	return readRecord(r)
+	if r.Skip(feedsTag) {
+		feeds = r.Text()
+	}
+	rec := readRecord(r)
+	c, isCluster := rec.(*Cluster)
+	if r.Require(isCluster || removed+feeds == ""); isCluster {
+		c.RemovedFeeds, c.Feeds = removed, Feeds(feeds)
+	}
+	return rec
 }
 
 func readRecord(r *codec.Reader) Record {
@@ -255,6 +262,9 @@ func readRecord(r *codec.Reader) Record {
 }
 
 func (c *Cluster) appendBody(b []byte) []byte {
+	if c.RemovedFeeds != "" {
+		b = codec.AppendBytes(append(b, removedTag), c.RemovedFeeds)
+	}
 	if c.Feeds != "" {
 		b = codec.AppendBytes(append(b, feedsTag), c.Feeds)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // A backup has a feed's hidden entries as they were stored. A restore adds the feed afresh, and gives it those under its new ID.
-// No ensemble records until the restore gives it a catalog, so its entries go on from the backup's last.
+// No ensemble records until the restore gives it a catalog, so its entries follow the backup's last.
 // What the old cluster did after the backup is a gap at that place, and each group gets an error when it has come that far.
 
 // An Inventory is the shelves and the groups that a backup has. The zero Inventory is empty.
@@ -35,6 +35,7 @@ func (inv *Inventory) Note(ensemble int, e table.Entry) {
 		if inv.shelves[id] == nil {
 			inv.shelves[id] = map[int]Shelf{}
 		}
+		e.Value = bytes.Clone(e.Value)
 		inv.shelves[id][ensemble] = readShelf(&e)
 	}
 }
@@ -108,7 +109,8 @@ func (r *Restoration) Groups(lastLoss uint32) (entries []table.Entry) {
 			case was.generation < lastLoss:
 				c.gapAt = 0
 			case !was.gapAhead:
-				c.gapAt = r.inventory.shelves[r.oldID][ensemble].Next
+				shelf := r.inventory.shelves[r.oldID][ensemble]
+				c.gapAt = shelf.leaps.position(shelf.Next)
 			}
 			if g.beforeGap += max(c.gapAt, c.Next) - c.Next; cmp.Or(c.Next, c.gapAt) > 0 {
 				entries = append(entries, c.entry(1))
@@ -153,6 +155,6 @@ func Restore(txn *kv.Txn, e table.Entry) {
 		}
 	case load(tx, e.Key).Deletes():
 		was := readShelf(&e)
-		tx.Change(hidden(e.Key, Shelf{First: was.Next, Next: was.Next, Newest: was.Newest, newestAt: b.Now.Elapsed}.append(nil), b.Next))
+		tx.Change(hidden(e.Key, Shelf{First: was.Next, Next: was.Next, Newest: was.Newest, newestAt: b.Now.Elapsed, leaps: was.leaps}.append(nil), b.Next))
 	}
 }

@@ -25,7 +25,7 @@ func (l *leader) restored(room int64, lastLoss uint32) *leader {
 			stored = append(stored, e)
 		}
 	}
-	fresh, plan := &leader{now: l.now, seq: l.seq}, inventory.Plan(seats, seats.ID, room)
+	fresh, plan := &leader{now: l.now, seq: l.seq, generation: max(l.generation, 1e9) + 1}, inventory.Plan(seats, seats.ID, room)
 	for _, e := range slices.Repeat(append(plan.Entries(0, stored), plan.Groups(lastLoss)...), 2) {
 		fresh.run(restoring{e})
 	}
@@ -34,7 +34,10 @@ func (l *leader) restored(room int64, lastLoss uint32) *leader {
 }
 
 func (l *leader) order(o feed.Order) feed.Result {
-	o.Feed, o.Group, o.Token, o.Life = seats.Name, "g", uint64(l.seq), feed.Life{Feed: seats.ID, Token: 1}
+	o.Feed, o.Group = seats.Name, "g"
+	look := &Step{Order: feed.Order{Feed: o.Feed, Group: o.Group}}
+	l.run(look)
+	o.Token, o.Life = uint64(l.seq), look.Result.Life
 	step := &Step{Order: o, Ensembles: 1}
 	l.run(step)
 	return step.Result
@@ -48,8 +51,8 @@ func (l *leader) offer(count int) (_ []string, given []feed.Pending, _ feed.Faul
 	}
 	from := looked.Cursors[0].Next
 	told, o := l.read(from), feed.Order{Verb: feed.Deliver, Consumer: "c"}
-	for i := range uint64(min(count, len(told))) {
-		o.Entries = append(o.Entries, feed.Pending{ID: feed.NewID(5, 0, from+i), KeyHash: uint32(from + i)})
+	for _, e := range l.entries(from)[:min(count, len(told))] {
+		o.Entries = append(o.Entries, feed.Pending{ID: e.ID, KeyHash: uint32(e.ID.Number())})
 	}
 	result := l.order(o)
 	return told[:len(result.Entries)], result.Entries, result.Fault
@@ -74,7 +77,12 @@ func TestARestoredGroupGetsTheBackupsEntriesAndThenAnError(t *testing.T) {
 		"twice":        {once.restored(seats.MaxMemory, 0), []string{"set 1", "set 2", "set 3"}},
 		"after a loss": {old.restored(seats.MaxMemory, 7), nil},
 	} {
-		got, _, _ := c.offer(9)
+		got, given, _ := c.offer(9)
+		// Their consumer may die, and moving the group would then forget them.
+		if more, _, fault := c.offer(9); len(given) > 0 && (len(more) > 0 || fault != 0) {
+			t.Errorf("restored %s, a group with pending entries gets %q and the fault %d", name, more, fault)
+		}
+		c.order(feed.Order{Verb: feed.Acknowledge, Entries: given})
 		if _, _, fault := c.offer(9); !slices.Equal(got, c.want) || fault != feed.Lost {
 			t.Errorf("restored %s, the group gets %q and then the fault %d", name, got, fault)
 		}

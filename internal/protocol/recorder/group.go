@@ -63,7 +63,7 @@ func (s *Step) run(tx kv.Raw) feed.Fault {
 	case (o.Verb == feed.Look || o.Verb == feed.Deliver || o.Verb == feed.Claim) && s.latestGeneration() > s.group.generation:
 		return feed.Lost
 	case o.Verb == feed.Look && s.group.isAtGap():
-		return feed.Lost // The last entries before the gap may still be claimed, or their order repeated.
+		return feed.Lost
 	}
 	switch o.Verb {
 	case feed.Look:
@@ -101,8 +101,8 @@ func (s *Step) create(f *meta.Feed) feed.Fault {
 	}
 	s.all.groups = append(s.all.groups, group{name: s.Order.Group, owner: s.User, number: s.all.freeNumber(), ensembles: s.Ensembles})
 	s.group = &s.all.groups[len(s.all.groups)-1]
-	// The group may have been lost with this ensemble's data. Readers create theirs at every start, and would never know.
-	s.move(s.all.tx.Basis().Generation > f.Generation)
+	// Readers create their group at every start, and would never know that it had been lost.
+	s.move(f.MayHaveLostGroups(s.all.tx.Basis().Generation))
 	return 0
 }
 
@@ -163,21 +163,19 @@ func (s *Step) deliver() feed.Fault {
 				pendingKeys[p.KeyHash] = true
 			}
 		}
-		room := min(feed.MaxRun-len(c.pending), feed.MaxPending-s.group.pending)
-		if s.group.gapAhead {
-			room = int(min(uint64(room), max(c.gapAt, c.Next)-c.Next))
-		}
-		offered = offered[:min(len(offered), room)]
+		offered = offered[:min(len(offered), feed.MaxRun-len(c.pending), feed.MaxPending-s.group.pending)]
 		c.pending = slices.Grow(c.pending, len(offered))
+		// An offer starts from a position that the cursor has had. So its numbers are beyond the next only where they leap.
+		from := c.Next
 		for _, p := range offered {
-			if p.ID.Number() != c.Next || pendingKeys[p.KeyHash] {
+			if p.ID.Number() < c.Next || pendingKeys[p.KeyHash] || s.group.gapAhead && p.ID.Number() >= c.gapAt {
 				break
 			}
 			p.Delivery = delivery
-			c.Next, c.pending, s.Result.Entries = c.Next+1, append(c.pending, p), append(s.Result.Entries, p)
+			c.Next, c.pending, s.Result.Entries = p.ID.Number()+1, append(c.pending, p), append(s.Result.Entries, p)
 		}
 		if s.group.gapAhead {
-			s.group.beforeGap -= uint64(len(c.pending) - c.counted)
+			s.group.beforeGap -= c.Next - from
 		}
 		return len(c.pending) > c.counted
 	})

@@ -69,17 +69,18 @@ func LagOf(f *meta.Feed, stocks []Stock, unacknowledged map[quorum.EnsembleID]ui
 	oldest := milliseconds(now)
 	var known, unread float64
 	for _, s := range stocks {
-		from, asked := unacknowledged[s.Ensemble]
+		position, asked := unacknowledged[s.Ensemble]
 		if !asked {
 			continue
 		}
+		from := s.leaps.index(position)
 		if known += float64(s.Bytes); from >= s.Next {
 			continue
 		}
 		kept := max(from, s.First)
 		if unread += float64(s.Bytes) * float64(s.Next-kept) / float64(max(s.Next-s.First, 1)); s.Serves {
 			l.Entries, l.Trimmed = l.Entries+s.Next-from, l.Trimmed || from < s.First
-			when := timeOf{feed: f.ID, number: kept, time: oldest}
+			when := timeOf{feed: f.ID, index: kept, time: oldest}
 			read(s.Ensemble, &when)
 			oldest = min(oldest, when.time)
 		}
@@ -98,10 +99,10 @@ func LagOf(f *meta.Feed, stocks []Stock, unacknowledged map[quorum.EnsembleID]ui
 }
 
 // timeOf finds an entry's time, if that is still stored.
-type timeOf struct{ feed, number, time uint64 }
+type timeOf struct{ feed, index, time uint64 }
 
 func (t *timeOf) Run(tx *kv.Txn) {
-	if p, found := pageWith(kv.Raw{Txn: tx}.Basis().Keys, t.feed, t.number); found {
+	if p, found := pageWith(kv.Raw{Txn: tx}.Basis().Keys, t.feed, t.index); found {
 		t.time = p.time
 	}
 }

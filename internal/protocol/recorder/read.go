@@ -38,6 +38,7 @@ type Reading struct {
 	// These are the result of the last run.
 	news       feed.News
 	pages      []page
+	leaps      leaps
 	generation uint32
 }
 
@@ -67,16 +68,18 @@ func (r *Reading) Run(tx *kv.Txn) {
 			next = last.first
 		}
 	}
-	if r.news = (feed.News{Served: true, First: shelf.First, Next: next}); next == shelf.Next {
-		r.Tips.at(id, r.Span.Ensemble).Store(shelf.First + next + 1)
+	r.leaps = shelf.leaps
+	if r.news = (feed.News{Served: true, First: r.leaps.position(shelf.First), Next: r.leaps.position(next)}); next == shelf.Next {
+		r.Tips.at(id, r.Span.Ensemble).Store(r.news.First + r.news.Next + 1)
 	}
-	if r.Span.From < shelf.First || r.Span.From >= next {
+	if r.Span.From < r.news.First || r.Span.From >= r.news.Next {
 		return
 	}
-	end := min(next, r.Span.From+uint64(min(r.Span.Count, feed.MaxCount-r.entries)))
-	for number, bytes := r.Span.From, r.bytes; number < end && bytes < r.Question.Bytes; {
-		p := mustFind(b.Keys, id, number)
-		r.pages, number, bytes = append(r.pages, p), p.first+p.count, bytes+p.changes.Len()
+	from := r.leaps.index(r.Span.From)
+	end := min(next, from+uint64(min(r.Span.Count, feed.MaxCount-r.entries)))
+	for index, bytes := from, r.bytes; index < end && bytes < r.Question.Bytes; {
+		p := mustFind(b.Keys, id, index)
+		r.pages, index, bytes = append(r.pages, p), p.first+p.count, bytes+p.changes.Len()
 	}
 }
 
@@ -88,8 +91,8 @@ func (r *Reading) isAllowed(keys *table.Table) bool {
 	return r.allowed
 }
 
-func mustFind(keys *table.Table, feed, number uint64) page {
-	p, found := pageWith(keys, feed, number)
+func mustFind(keys *table.Table, feed, index uint64) page {
+	p, found := pageWith(keys, feed, index)
 	invariant.Check(found, "every entry on a feed's shelf is in a page")
 	return p
 }
@@ -112,7 +115,8 @@ func (r *Reading) Keep(done bool) {
 	}
 	for _, p := range r.pages {
 		var change feed.Change
-		for number := p.first; number < p.first+p.count && len(n.Entries) < r.Span.Count && r.entries < feed.MaxCount; number++ {
+		first := r.leaps.number(p.first)
+		for number := first; number < first+p.count && len(n.Entries) < r.Span.Count && r.entries < feed.MaxCount; number++ {
 			if change.Read(&p.changes); number < r.Span.From {
 				continue
 			}

@@ -24,6 +24,8 @@ type Write struct {
 	// Tips is the node's.
 	Tips     Tips
 	Ensemble quorum.EnsembleID
+	// Generation is the ensemble's. It is zero until the cluster's version lets a shelf have leaps.
+	Generation uint32
 }
 
 // A Recorder saves a leader from decoding its catalog for each write. The zero Recorder is ready.
@@ -65,7 +67,7 @@ func (r *Recorder) Record(w *Write, changes []table.Entry, s *Scratch) []table.E
 		if len(s.noted) > 0 {
 			w.Tips.at(r.feeds[i].ID, int(w.Ensemble)).Store(0)
 			nameRequest(s.noted, own)
-			changes = s.shelve(w, r.feeds[i].ID, changes)
+			changes = s.shelve(w, &r.feeds[i], changes)
 			s.noted = slices.Delete(s.noted, 0, len(s.noted))
 		}
 	}
@@ -153,16 +155,21 @@ func nameRequest(noted []feed.Change, changes []table.Entry) {
 }
 
 // shelve appends the pages of what has been noted, and the feed's new shelf.
-func (s *Scratch) shelve(w *Write, id uint64, changes []table.Entry) []table.Entry {
-	shelf, _ := shelfIn(w.Keys, id)
+func (s *Scratch) shelve(w *Write, f *meta.Feed, changes []table.Entry) []table.Entry {
+	shelf, _ := shelfIn(w.Keys, f.ID)
 	if now := milliseconds(w.Now.Wall); now > shelf.Newest {
 		shelf.Newest, shelf.newestAt = now, w.Now.Elapsed
 	}
 	if shelf.First == shelf.Next {
 		shelf.Oldest = shelf.Newest
 	}
+	if since := uint64(w.Generation) * 1000; f.Reused && shelf.Next == 0 {
+		shelf.leapTo(max(since, shelf.Newest))
+	} else {
+		shelf.leapTo(since)
+	}
 	for rest := s.noted; len(rest) > 0; {
-		name := s.keep(pageName(s.bytes, id, shelf.Next))
+		name := s.keep(pageName(s.bytes, f.ID, shelf.Next))
 		b, count, request := codec.AppendUint(append(s.bytes, byte(table.FeedForm), 0), shelf.Newest), 0, []byte(nil)
 		for ; count < min(len(rest), pageEntries) && len(b)-len(s.bytes) < pageBytes; count++ {
 			b, request = rest[count].Append(b, request), rest[count].Request
@@ -172,7 +179,7 @@ func (s *Scratch) shelve(w *Write, id uint64, changes []table.Entry) []table.Ent
 		changes, rest = append(changes, page), rest[count:]
 		shelf.Next, shelf.Bytes = shelf.Next+uint64(count), shelf.Bytes+page.Needs()
 	}
-	name := s.keep(shelfName(s.bytes, id))
+	name := s.keep(shelfName(s.bytes, f.ID))
 	return append(changes, hidden(name, s.keep(shelf.append(s.bytes)), w.Seq))
 }
 

@@ -22,6 +22,8 @@ type leader struct {
 	keys table.Table
 	seq  table.Seq
 	now  table.Times
+	// generation is set by a restore.
+	generation uint32
 	Recorder
 }
 
@@ -39,7 +41,7 @@ func newLeader() *leader {
 
 func (l *leader) write(applied [][]byte, changes ...table.Entry) {
 	l.seq++
-	w := Write{Keys: &l.keys, Horizon: l.keys.Horizon(), Seq: l.seq, Now: l.now, Applied: applied}
+	w := Write{Keys: &l.keys, Horizon: l.keys.Horizon(), Seq: l.seq, Now: l.now, Applied: applied, Generation: l.generation}
 	for _, e := range l.Record(&w, changes, new(Scratch)) {
 		l.keys.Apply(e)
 	}
@@ -63,14 +65,19 @@ func (l *leader) finish(task Task) {
 	}
 }
 
-func (l *leader) read(from uint64) (told []string) {
+func (l *leader) entries(from uint64) (all []feed.Entry) {
 	r := &Reading{Question: feed.Question{Feed: seats.ID, Bytes: feed.MaxBytes}, Span: feed.Span{From: from, Count: feed.MaxCount}}
 	l.run(r)
 	r.Keep(true)
 	for _, news := range r.Answer.News {
-		for _, e := range news.Entries {
-			told = append(told, strings.Join(strings.Fields(fmt.Sprintf("%v %s %s", e.Cause, e.Value, e.Request)), " "))
-		}
+		all = append(all, news.Entries...)
+	}
+	return all
+}
+
+func (l *leader) read(from uint64) (told []string) {
+	for _, e := range l.entries(from) {
+		told = append(told, strings.Join(strings.Fields(fmt.Sprintf("%v %s %s", e.Cause, e.Value, e.Request)), " "))
 	}
 	return told
 }

@@ -28,12 +28,13 @@ type group struct {
 	generation uint32
 	// ensembles is the cluster's, and pending the sum over the group's cursors.
 	ensembles, pending int
-	// gapAhead is set if it is to get an error after beforeGap more entries. Those are the ones below each cursor's gapAt.
+	// gapAhead is set if it is to get an error once each cursor has reached its gapAt. BeforeGap is how far they have yet to go, together.
 	gapAhead  bool
 	beforeGap uint64
 }
 
-func (g *group) isAtGap() bool { return g.gapAhead && g.beforeGap == 0 }
+// isAtGap waits until the entries before the gap are acknowledged, since the move that follows it forgets those that are pending.
+func (g *group) isAtGap() bool { return g.gapAhead && g.beforeGap == 0 && g.pending == 0 }
 
 func rosterName(feed uint64) []byte {
 	return codec.AppendUint(table.HiddenName(table.GroupForm, nil), feed)

@@ -46,7 +46,7 @@ func (c catalog) entry(seq table.Seq) table.Entry {
 
 // A Shelf sums up the entries that an ensemble has of one feed. It is stored as long as the catalog lists that.
 type Shelf struct {
-	// The entries from First up to Next are all stored, in pages. A page begins at First.
+	// The entries with the indexes from First up to Next are all stored, in pages. A page begins at First.
 	First, Next uint64
 	// Bytes is the memory that the pages need.
 	Bytes int64
@@ -54,6 +54,7 @@ type Shelf struct {
 	Oldest, Newest uint64
 	// newestAt is what the elapsed clock showed at Newest.
 	newestAt elapsed.Time
+	leaps    leaps
 }
 
 func shelfName(b []byte, feed uint64) []byte {
@@ -62,12 +63,13 @@ func shelfName(b []byte, feed uint64) []byte {
 
 func readShelf(e *table.Entry) Shelf {
 	r := e.Fields()
-	return Shelf{r.Uint(), r.Uint(), r.Int(), r.Uint(), r.Uint(), elapsed.Time(r.Int())}
+	return Shelf{r.Uint(), r.Uint(), r.Int(), r.Uint(), r.Uint(), elapsed.Time(r.Int()), r.Rest()}
 }
 
 func (s Shelf) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(append(b, byte(table.FeedForm)), s.First), s.Next)
-	return codec.AppendInt(codec.AppendUint(codec.AppendUint(codec.AppendInt(b, s.Bytes), s.Oldest), s.Newest), s.newestAt)
+	b = codec.AppendInt(codec.AppendUint(codec.AppendUint(codec.AppendInt(b, s.Bytes), s.Oldest), s.Newest), s.newestAt)
+	return append(b, s.leaps...)
 }
 
 // nameBytes is room for the name of a shelf or of a page.
@@ -80,7 +82,7 @@ func shelfIn(keys *table.Table, feed uint64) (Shelf, table.Seq) {
 	return readShelf(&e), e.Version
 }
 
-// A page holds consecutive entries of one write, and is named by the number of the first. Its value has its form, their count,
+// A page holds consecutive entries of one write, and is named by the index of the first. Its value has its form, their count,
 // their time, and each feed.Change. It never changes.
 type page struct {
 	first, count, time uint64
@@ -104,11 +106,11 @@ func readPage(first uint64, e table.Entry) page {
 }
 
 // pageWith returns the page that has an entry, which must be on the feed's shelf.
-func pageWith(keys *table.Table, feed, number uint64) (page, bool) {
+func pageWith(keys *table.Table, feed, index uint64) (page, bool) {
 	var room [nameBytes]byte
-	for back := range min(number+1, pageEntries) {
-		if e, found := keys.Get(pageName(room[:0], feed, number-back)); found {
-			p := readPage(number-back, e)
+	for back := range min(index+1, pageEntries) {
+		if e, found := keys.Get(pageName(room[:0], feed, index-back)); found {
+			p := readPage(index-back, e)
 			return p, back < p.count
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 // Tips lets a node tell a reader which of its ensembles have no news, without a lock or a look at their tables.
 //
-// A tip is the sum of a shelf's First and Next, neither of which falls. A Reading sets it, and the leader clears it when it changes
+// A tip is the sum of the First and the Next of an ensemble's feed.News, neither of which falls. A Reading sets it, and the leader clears it when it changes
 // the shelf or stops. Both hold the ensemble's lock. A tip says nothing of the lease, so it may be out of date while a leader is being deposed.
 type Tips struct {
 	// numbers has a row for each of meta.MaxFeeds. Each is one more than the tip, or zero for none.

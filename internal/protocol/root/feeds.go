@@ -18,14 +18,15 @@ const (
 	leastFeedMemory, mostFeedsMemory = 1_000_000, 1 << 42
 	// mostCopies is how many feeds may record one key. It keeps the largest write within one message.
 	mostCopies = 2
+	// mostRemovedBytes bounds the names of removed feeds that the cluster's record keeps.
+	mostRemovedBytes = 32 << 10
 )
 
 // DefaultKeep is how long a feed keeps its entries, unless it is told otherwise.
 const DefaultKeep = 6 * time.Hour
 
-// AddFeed starts a feed, or changes those limits of one that are not zero. Its ID and Generation are filled in here.
-// A feed that is restored counts as older than the restore, so that its readers are told of their gap.
-func AddFeed(f meta.Feed, restored bool) Command {
+// AddFeed starts a feed, or changes those limits of one that are not zero. Its ID, Generation and Reused are filled in here.
+func AddFeed(f meta.Feed) Command {
 	f.Prefixes = slices.Compact(slices.Sorted(slices.Values(f.Prefixes)))
 	return func(s *meta.State) ([]meta.Record, error) {
 		f, list := f, s.Cluster.Feeds.List()
@@ -41,7 +42,9 @@ func AddFeed(f meta.Feed, restored bool) Command {
 		case at < 0 && len(list) == meta.MaxFeeds:
 			return nil, fmt.Errorf("there are %d feeds, which is the most; one feed may have several prefixes, and several groups of readers", meta.MaxFeeds)
 		case at < 0:
-			if f.ID = (uint64(max(s.Revision, s.Cluster.Revision)) + 1) * meta.MaxFeeds; !restored {
+			f.ID, f.Reused = (uint64(max(s.Revision, s.Cluster.Revision))+1)*meta.MaxFeeds, mayBeRemoved(s.Cluster, f.Name)
+			// A restored cluster cannot know which feeds its source had after the backup, so each counts as older than the restore.
+			if s.Cluster.Generation == 0 {
 				f.Generation = s.Generation()
 			}
 			for slices.ContainsFunc(list, func(other meta.Feed) bool { return other.ID%meta.MaxFeeds == f.ID%meta.MaxFeeds }) {
@@ -59,23 +62,31 @@ func AddFeed(f meta.Feed, restored bool) Command {
 		if err := checkFeedRoom(s, meta.FeedsOf(list).Reserved()); err != nil {
 			return nil, err
 		}
-		return withFeeds(s, list), nil
+		c := clone(s.Cluster)
+		if c.Feeds = meta.FeedsOf(list); c.Feeds == s.Cluster.Feeds {
+			return nil, nil
+		}
+		return []meta.Record{c}, nil
 	}
 }
 
 // RemoveFeed ends a feed, if there is one of that name. Its entries and groups are then deleted.
 func RemoveFeed(name string) Command {
 	return func(s *meta.State) ([]meta.Record, error) {
-		return withFeeds(s, slices.DeleteFunc(s.Cluster.Feeds.List(), func(f meta.Feed) bool { return f.Name == name })), nil
+		c := clone(s.Cluster)
+		if c.Feeds = meta.FeedsOf(slices.DeleteFunc(c.Feeds.List(), func(f meta.Feed) bool { return f.Name == name })); c.Feeds == s.Cluster.Feeds {
+			return nil, nil
+		}
+		if c.Version >= 4 && !mayBeRemoved(c, name) {
+			c.RemovedFeeds = strings.TrimSpace(c.RemovedFeeds + " " + name)
+		}
+		return []meta.Record{c}, nil
 	}
 }
 
-func withFeeds(s *meta.State, list []meta.Feed) []meta.Record {
-	c := clone(s.Cluster)
-	if c.Feeds = meta.FeedsOf(list); c.Feeds == s.Cluster.Feeds {
-		return nil
-	}
-	return []meta.Record{c}
+// mayBeRemoved reports whether the cluster may have had a feed of some name. Once its list is full, any name may be missing from that.
+func mayBeRemoved(c *meta.Cluster, name string) bool {
+	return len(c.RemovedFeeds) >= mostRemovedBytes || slices.Contains(strings.Fields(c.RemovedFeeds), name)
 }
 
 func checkFeed(f meta.Feed) error {

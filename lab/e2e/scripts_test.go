@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -111,5 +112,25 @@ func TestScriptsThroughAGatewaySurviveFailovers(t *testing.T) {
 	}))
 	if total < acknowledged.Load() || total > acknowledged.Load()+unknown.Load() {
 		t.Errorf("the count is %d after %d acknowledged writes and %d timeouts", total, acknowledged.Load(), unknown.Load())
+	}
+}
+
+func TestAReleaseAndACancelShareATransactionWithAScript(t *testing.T) {
+	t.Parallel()
+	c, ctx := devtest.Start(t, devcluster.Config{Ensembles: 4}), devtest.Context(t)
+	client := plainClient(t, startGateway(t, c), 1)
+	devtest.Must(t, client.Do(ctx, "CAS.SET", "{row7}:a", 0, "hold:ann").Err())
+	var release, cancel, count *redis.Cmd
+	client.TxPipelined(ctx, func(p redis.Pipeliner) error {
+		release = p.Do(ctx, "CAS.DO", "req:{row7}:release", "IFEQ", "{row7}:a", "hold:ann", "DEL", "{row7}:a")
+		cancel = p.Do(ctx, "CAS.CANCEL", "req:{row7}:pay")
+		count = p.Eval(ctx, "return redis.call('INCR', KEYS[1])", []string{"{row7}:released"})
+		return nil
+	})
+	if fmt.Sprint(release.Val(), count.Val()) != "[1 0] 1" || cancel.Err() != redis.Nil {
+		t.Fatal(release, cancel, count)
+	}
+	if late := client.Do(ctx, "CAS.DO", "req:{row7}:pay", "SET", "{row7}:a", "sold:ann"); !redis.HasErrorPrefix(late.Err(), "CANCELLED") {
+		t.Error(late)
 	}
 }

@@ -98,7 +98,7 @@ var sequenceBugs = []mutant{
 	{"marks-wait-for-a-waiter", "a basket keeps its marks while an earlier one waits for its units",
 		[]edit{{"protocol/admission", "p.phase != marking && p.phase != committing", "p.phase != committing"}}},
 	{"vote-hides-a-claim", "a basket finds a pool gone, since a later one's vote does not say that it ends the last claim",
-		[]edit{{"protocol/participant", "result.EndsClaim || endsClaim(tx, c)", "false"}}},
+		[]edit{{"protocol/participant", "passes && endsClaim(parts.Basis(), clauses)", "false"}}},
 	{"seats-release-waits-for-its-row", "the release of a seat waits for the checks of other seats, and a sold-out pool's takes for that release",
 		[]edit{{"protocol/admission", "|| st.endsClaim && isUnsettledCheck(earlier)", "|| isUnsettledCheck(earlier)"}}},
 	{"take-forgets-a-release", "a take is refused by a check from before a release, since an earlier take has found nothing left meanwhile",

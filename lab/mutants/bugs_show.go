@@ -9,7 +9,7 @@ var showBugs = []mutant{
 	{"show-scanned", "a scan lists half a show",
 		[]edit{{"protocol/kv", "return ns.Reaches == nil || ns.Reaches(j)", "return ns.Reaches != nil && ns.Reaches(j)"}}},
 	{"show-read-by-a-long-script", "a script that reads a copy of the keys passes a closed prefix",
-		[]edit{{"protocol/kv", "b.Tickets.frozen(), Closed: b.Closed}", "b.Tickets.frozen()}"}}},
+		[]edit{{"protocol/kv", "frozen.Keys, frozen.Tickets =", "frozen.Closed = nil; frozen.Keys, frozen.Tickets ="}}},
 	{"show-watched", "a subscriber goes on getting the changes of a prefix that has been closed",
 		[]edit{{"protocol/ensemble", "l.feed.Wanted() && l.closed.Find(l.feed.Reaches) != nil", "false"}}},
 	{"show-snapshot", "a new subscriber gets a snapshot of half a show",

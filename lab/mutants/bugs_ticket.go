@@ -9,7 +9,7 @@ var ticketBugs = []mutant{
 	{"ticket-lets-lookups-by", "the short path for reads finds a locked key absent",
 		[]edit{{"protocol/ensemble", "return l.tickets.Locks(s.Key, l.committed)", "return false"}}},
 	{"ticket-lets-scripts-by", "a frozen copy has no locks",
-		[]edit{{"protocol/kv", "Tickets: b.Tickets.frozen()", "Tickets: nil"}}},
+		[]edit{{"protocol/kv", "b.Keys.Frozen(), b.Tickets.frozen()", "b.Keys.Frozen(), nil"}}},
 	{"ticket-never-lapses", "a dead coordinator's key stays locked",
 		[]edit{{"protocol/kv", "t.spentAt == 0 && t.hasLapsed(", "false && t.hasLapsed("}}},
 	{"ticket-unlocks-early", "a read passes the write that saves a reply",

@@ -412,6 +412,29 @@ func TestACancelWaitsForNoTicketAndEndsItsAttempt(t *testing.T) {
 	})
 }
 
+func TestACancelBesideAScriptEndsItsAttemptToo(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		c := s.newCoordinator("CAS.DO b SET a ann")
+		steps := s.takeUpTo(basket.DecideCommand, c, c.Start())
+		id := quorum.EnsembleID(slot.Ensemble(slot.Of("b"), s.ensembles))
+		n, cancel := s.leader(id), &utterance{call: callOf(wordsOf("CAS.CANCEL b KEEP 1"))}
+		var draft kv.Draft
+		draft.Start(func(op kv.Op) { n.core.Read(id, new(kv.Txn), op) })
+		cancel.Run(&draft.Txn)
+		holds := false
+		n.step(func() {
+			n.takeOn(id, &kv.Request{Op: opFunc(func(tx *kv.Txn) { holds = draft.ApplyTo(tx) }),
+				Finish: func(outcome kv.Outcome, _ quorum.NodeID) { cancel.over, cancel.outcome = true, outcome }})
+		})
+		s.require(s.hear(cancel).outcome == kv.Done && holds && cancel.reply == "_\r\n", "the cancel gives %q", cancel.reply)
+		s.pass(10 * ms)
+		c.Handle(steps[0], s.answer(steps[0]), 0)
+		_, _, known := c.Outcome()
+		s.require(!known, "the attempt has outlived the cancellation")
+	})
+}
+
 func TestASecondWatcherGetsItsSnapshotAlthoughATicketHasComeSinceTheFirsts(t *testing.T) {
 	t.Parallel()
 	onStage(t, 3, 3, func(s *story, _ []*node) {

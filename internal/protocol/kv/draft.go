@@ -12,7 +12,8 @@ import (
 // It fetches each key as it needs it, so what it sees may be a mixture of instants, and nothing of
 // it may be shown. ApplyTo then reads the same keys again in one step. If none differs, the draft
 // is exactly what a run within that step would have made, but for a clock that was read earlier.
-// If it has shown that clock, its keys must also be as they were then.
+// If it has shown that clock, its keys must also be as they were then. A draft that was blocked
+// has left work undone, so it never stands, even if what blocked it has gone.
 type Draft struct {
 	// Txn has no Stamp, Scan, Census or Restore.
 	Txn
@@ -24,6 +25,8 @@ type Draft struct {
 	gate <-chan struct{}
 	// reads holds what was fetched, in order. An absent key has only its name.
 	reads []table.Entry
+	// revokes has the places in reads before which revokeTicket was called.
+	revokes []int
 	// blind has the keys that were written without being read, in the belief that they were not protected.
 	blind [][]byte
 	// holdsUntil is when the first claim is due that the draft has counted.
@@ -56,8 +59,8 @@ func (d *Draft) Detach() { d.peek, d.Borrow, d.overwritten = nil, nil, nil }
 type draftStart Draft
 
 func (d *draftStart) Run(tx *Txn) {
-	d.basis = Basis{Epoch: tx.basis.Epoch, Next: tx.basis.Next, Now: tx.basis.Now, Horizon: tx.basis.Horizon, CommittedHorizon: tx.basis.CommittedHorizon}
-	d.basis.Generation, d.basis.Led, d.basis.LastLoss = tx.basis.Generation, tx.basis.Led, tx.basis.LastLoss
+	d.basis, d.Pass = tx.basis.detached(), tx.Pass
+	d.basis.Closed = nil // Only a fetch can tell whether a closed key holds a saved reply.
 	if s := tx.basis.Standstill; s != nil && d.gate != nil {
 		*s = Standstill{d.gate, tx.basis.Now.Elapsed + longestStandstill}
 	}
@@ -94,15 +97,26 @@ type draftFetch Draft
 func (d *draftFetch) Run(tx *Txn) {
 	(*Draft)(d).lendClocks(tx)
 	wanted := &d.reads[len(d.reads)-1]
-	if e, present := tx.load(wanted.Key); present {
-		*wanted = e
-	}
+	tx.ticketing = d.ticketing
+	*wanted, d.ticketing = (*Draft)(d).readIn(tx, len(d.reads)-1), tx.ticketing
 	if tx.blocked {
-		d.block(nil, 0) // The key is due, but may not end yet.
+		d.block(nil, 0) // The key is locked, or it is due but may not end yet.
 	}
 	d.closedBy = cmp.Or(d.closedBy, tx.closedBy)
 	d.sawLater = d.sawLater || (*Draft)(d).changedSinceStart(&tx.basis, wanted.Key)
 	d.led, tx.errand = true, peeks
+}
+
+// readIn makes one of the draft's reads in a transaction.
+func (d *Draft) readIn(tx *Txn, i int) table.Entry {
+	key := d.reads[i].Key
+	if _, revokes := slices.BinarySearch(d.revokes, i); revokes {
+		tx.revokeTicket(key)
+	}
+	if e, present := tx.load(key); present {
+		return e
+	}
+	return table.Entry{Key: key}
 }
 
 // changedSinceStart reports whether a key may have been written, or have ended, since the draft read its clock.
@@ -126,6 +140,9 @@ func (d *Draft) Size() (keys, bytes int) {
 	return len(d.reads) + len(d.changes), bytes
 }
 
+// OnlyRead reports whether the draft leaves ApplyTo nothing to do but to compare its reads.
+func (d *Draft) OnlyRead() bool { return len(d.changes) == 0 && d.Valid() && !d.HandlesTicket() }
+
 // ApplyTo makes the draft's reads and changes those of tx, and reports whether the draft still holds.
 // If not, tx is left as it was begun.
 func (d *Draft) ApplyTo(tx *Txn) bool {
@@ -133,11 +150,21 @@ func (d *Draft) ApplyTo(tx *Txn) bool {
 		tx.closedBy = d.closedBy
 		return true
 	}
-	if d.lendClocks(tx); !d.holdsIn(tx) {
+	d.lendClocks(tx)
+	holds := d.holdsIn(tx)
+	if holds {
+		d.writeTo(tx)
+	}
+	if !holds || d.blocked && !tx.blocked {
 		tx.Begin(tx.basis)
 		tx.errand, tx.needs = runsAgain, d.needs // Otherwise the next draft would be blocked too.
 		return false
 	}
+	return true
+}
+
+// writeTo blocks tx if what the draft met is still there.
+func (d *Draft) writeTo(tx *Txn) {
 	for _, n := range d.needs {
 		tx.block(n.key, n.shuns)
 	}
@@ -151,12 +178,11 @@ func (d *Draft) ApplyTo(tx *Txn) bool {
 		tx.mayChange(change.Key)
 		tx.change(change)
 	}
-	return true
 }
 
 func (d *Draft) holdsIn(tx *Txn) bool {
 	// Another epoch has another copy of the elapsed clock, by which the draft's timers could end early.
-	if !d.led || d.basis.Epoch != tx.basis.Epoch {
+	if !d.led || d.basis.Epoch != tx.basis.Epoch || d.basis.LastLoss != tx.basis.LastLoss {
 		return false
 	}
 	if d.showedVersion && d.basis.Next != tx.basis.Next {
@@ -177,13 +203,9 @@ func (d *Draft) holdsIn(tx *Txn) bool {
 			return false
 		}
 	}
-	for _, then := range d.reads {
-		now, present := tx.load(then.Key)
-		if !present {
-			now = table.Entry{Key: then.Key}
-		}
+	for i, then := range d.reads {
 		// The version alone would not do: that of a write which was never committed is used again.
-		if !now.Equal(then) {
+		if now := d.readIn(tx, i); !now.Equal(then) {
 			return false
 		}
 	}

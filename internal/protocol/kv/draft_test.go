@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -27,6 +29,7 @@ func TestADraftHoldsOnlyIfARunNowWouldBeTheSame(t *testing.T) {
 		{"a key ends", read, func(b *Basis) { b.Now.Wall = 2000 }, false},
 		{"a lost write's version is used again", read, func(b *Basis) { b.Keys.Apply(table.Entry{Key: seat, Version: 90, Expiry: table.Date(1000)}) }, false},
 		{"leadership has been elsewhere", read, func(b *Basis) { b.Epoch++ }, false},
+		{"data has been given up", read, func(b *Basis) { b.LastLoss++ }, false},
 		{"the version that it told of is taken", func(d *Draft) { d.Version() }, func(b *Basis) { b.Next++ }, false},
 		{"the version that it read back is taken", func(d *Draft) { read(d); d.Get(other) }, func(b *Basis) { b.Next++ }, false},
 	} {
@@ -121,5 +124,44 @@ func TestADraftThatShowsItsClockHasTheKeysOfThatInstant(t *testing.T) {
 				t.Errorf("the key %s, with use %d of the clock: the draft holds is %v", c.name, i, holds)
 			}
 		}
+	}
+}
+
+// A field that is added to Basis reaches drafts and frozen copies by itself. If it points at memory, it must be listed here.
+func TestADetachedBasisKeepsEveryFactAndSharesNothingThatChanges(t *testing.T) {
+	neverChanged := []string{"Horizon", "CommittedHorizon", "Closed"}
+	var b Basis
+	fields := reflect.ValueOf(&b).Elem()
+	for _, field := range fields.Fields() {
+		switch {
+		case field.Kind() == reflect.Pointer:
+			field.Set(reflect.New(field.Type().Elem()))
+		case field.Kind() == reflect.Bool:
+			field.SetBool(true)
+		case field.CanInt():
+			field.SetInt(7)
+		case field.CanUint():
+			field.SetUint(7)
+		}
+	}
+	b.Now, b.Replaced = table.Times{Wall: 7, Elapsed: 7}, make([]table.Entry, 1)
+	b.Uncommitted, b.Audience = struct{ Uncommitted }{}, struct{ Audience }{}
+	detached := reflect.ValueOf(b.detached())
+	for about, field := range fields.Fields() {
+		points := slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Interface, reflect.Slice, reflect.Map, reflect.Func}, field.Kind())
+		kept := detached.FieldByName(about.Name)
+		isKept := !kept.IsZero() && (!kept.Comparable() || kept.Equal(field))
+		if field.IsZero() || isKept != (!points || slices.Contains(neverChanged, about.Name)) {
+			t.Errorf("%s is %v, and its copy %v", about.Name, field, kept)
+		}
+	}
+}
+
+func TestADraftRefusesWhoeverWouldReadItsTable(t *testing.T) {
+	var draft Draft
+	draft.Start(func(op Op) { op.Run(&Txn{basis: newBasis()}) })
+	Raw{&draft.Txn}.Basis().Keys.Get([]byte("seat"))
+	if draft.TakeRefusal() == nil {
+		t.Error("the key passes for absent")
 	}
 }

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"errors"
+
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -8,8 +10,15 @@ import (
 // damaging marks, pools and saved replies, so it is not for commands.
 type Raw struct{ *Txn }
 
-// Basis returns what the transaction was begun with.
-func (r Raw) Basis() *Basis { return &r.basis }
+var errDrafted = errors.New("the command cannot share a transaction with a script")
+
+// Basis returns what the transaction was begun with. A draft's has no keys, so a draft refuses whoever asks.
+func (r Raw) Basis() *Basis {
+	if r.draft != nil {
+		r.refuse(errDrafted)
+	}
+	return &r.basis
+}
 
 // Pools returns the transaction's view of those.
 func (r Raw) Pools() Pools { return Pools(r) }

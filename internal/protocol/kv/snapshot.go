@@ -13,13 +13,14 @@ func (tx *Txn) Snapshot() table.Snapshot { return tx.basis.Snapshot().Under(tx.r
 // Freeze returns a basis for reading the keys as they are now, later and without a lock. What is read
 // from it may be shown once this transaction's result may.
 func (tx *Txn) Freeze() Basis {
-	b := &tx.basis
-	keys, horizon := b.Keys.Frozen(), tx.readEverything()
+	b, frozen, horizon := &tx.basis, tx.basis.detached(), tx.readEverything()
 	tx.readsEverything = false // The copy has the marks and the locks, which block whoever meets them.
 	if b.Queue.waitsForMarks(tx) {
 		tx.errand = peeks // A run on the copy would be blocked, so the request is not done.
 	}
-	return Basis{Keys: keys, Epoch: b.Epoch, Settled: true, Next: b.Next, Now: b.Now, Horizon: horizon, CommittedHorizon: horizon, Tickets: b.Tickets.frozen(), Closed: b.Closed}
+	frozen.Keys, frozen.Tickets = b.Keys.Frozen(), b.Tickets.frozen()
+	frozen.Settled, frozen.Committed, frozen.Horizon, frozen.CommittedHorizon = true, b.Next-1, horizon, horizon
+	return frozen
 }
 
 // readEverything makes the result wait for every write so far, and returns the horizon that goes

@@ -172,7 +172,10 @@ func (tx *Txn) HomeOf(a Attempt) Home {
 // revokeTicket aborts the attempt that has locked a key, if there is one, and lets the transaction use that key. It does
 // so for only one key, and any other lock blocks it.
 func (tx *Txn) revokeTicket(key []byte) {
-	if ts := tx.basis.Tickets; !tx.HandlesTicket() && ts.Locks(key, tx.basis.Committed) {
+	if d := tx.draft; d != nil {
+		d.revokes = append(d.revokes, len(d.reads))
+		d.fetch(key)
+	} else if ts := tx.basis.Tickets; !tx.HandlesTicket() && ts.Locks(key, tx.basis.Committed) {
 		tx.ticketing = ticketing{act: dropsTicket, attempt: ts.locks[string(key)].Attempt}
 	}
 }

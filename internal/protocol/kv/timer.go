@@ -8,12 +8,7 @@ import (
 )
 
 // EndsUpTo returns how far the horizon may advance.
-func (b *Basis) EndsUpTo() table.Times {
-	if b.Keys == nil { // A draft has no table.
-		return b.Now
-	}
-	return b.Keys.EndsUpTo(b.Now)
-}
+func (b *Basis) EndsUpTo() table.Times { return b.Keys.EndsUpTo(b.Now) }
 
 // holdsBack reports whether a timer is due, but may not end yet.
 func (b *Basis) holdsBack(t table.Timer) bool {

@@ -58,6 +58,19 @@ type Basis struct {
 	Closed *Closures
 }
 
+// A detached Basis has these, which nothing changes.
+var (
+	noKeys     table.Table
+	noErasures table.Erasures
+)
+
+// detached returns a copy that may be used without a lock. It keeps every fact, and lets go of the memory that the leader goes on changing.
+func (b Basis) detached() Basis {
+	b.Keys, b.Erasures = &noKeys, &noErasures
+	b.Uncommitted, b.Deletes, b.Replaced, b.Standstill, b.Queue, b.Tickets, b.Audience = nil, nil, nil, nil, nil, nil, nil
+	return b
+}
+
 // Uncommitted is a leader's writes that are not committed yet.
 type Uncommitted interface {
 	// MayHaveDeleted is true if any of them has deleted a key that had not ended, and may be for other keys too.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/marks"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -69,7 +68,6 @@ func run(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) (result basket
 	for deletes := false; passed < len(clauses); passed++ {
 		c := &clauses[passed]
 		result.NeedsClaims = result.NeedsClaims || needsClaims(tx, c)
-		result.EndsClaim = result.EndsClaim || endsClaim(tx, c)
 		// A pool that a take has made ends with its last claim. Marks could not make it again with another capacity.
 		if !holds(tx, c) || deletes && c.Verb == basket.Take && !(kv.Pools{Txn: tx}).Pin(c.Pool, c.Limit) {
 			break
@@ -112,14 +110,6 @@ func needsClaims(tx *kv.Txn, c *basket.Clause) bool {
 		return kv.Pools{Txn: tx}.LastsByItsClaims(c.Pool, c.Capacity)
 	}
 	return !c.Verb.Writes() && !c.Verb.Finds() && kv.Pools{Txn: tx}.LastsByItsClaims(c.Key, basket.NoCapacity)
-}
-
-func endsClaim(tx *kv.Txn, c *basket.Clause) bool {
-	if c.Verb != basket.Delete {
-		return false
-	}
-	stored, _ := marks.PartsOf(tx).Basis().Keys.Get(c.Key)
-	return table.ReadClaim(stored.Unmarked()).Amount != 0
 }
 
 // holds reports false for a check that fails.

@@ -70,6 +70,7 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 		return vote
 	}
 	vote.Closes, vote.Watched = tx.Urgency() == kv.Closing, len(vote.Versions) > 0 && isWatched(parts.Basis(), clauses)
+	vote.EndsClaim = passes && endsClaim(parts.Basis(), clauses)
 	for i := range tx.Changes() {
 		vote.Copied += len(tx.Changes()[i].Value)
 	}
@@ -86,6 +87,17 @@ func noteOf(p *basket.Ballot, b *kv.Basis) basket.PartNote {
 		note.RequestKey = p.RequestKey
 	}
 	return note
+}
+
+func endsClaim(b *kv.Basis, clauses []basket.Clause) bool {
+	for i := range clauses {
+		if c := &clauses[i]; c.Verb == basket.Delete {
+			if stored, _ := b.Keys.Get(c.Key); table.ReadClaim(stored.Unmarked()).Amount != 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isWatched reports whether a subscriber may follow any key of some clauses, or the pool of one.

@@ -18,10 +18,12 @@ import (
 type leader struct {
 	t *testing.T
 	kv.Basis
+	// isOracle spares it compareWays.
+	isOracle bool
 }
 
 func newLeader(t *testing.T) *leader {
-	return &leader{t, kv.Basis{Keys: new(table.Table), Erasures: new(table.Erasures), Tickets: new(kv.Tickets), Cramped: true, Next: 1, Now: table.Times{Wall: 1000e6, Elapsed: 20e6}}}
+	return &leader{t: t, Basis: kv.Basis{Keys: new(table.Table), Erasures: new(table.Erasures), Tickets: new(kv.Tickets), Cramped: true, Next: 1, Now: table.Times{Wall: 1000e6, Elapsed: 20e6}}}
 }
 
 // run returns the reply to a line, with spaces for line breaks and no lengths.
@@ -33,6 +35,9 @@ func (l *leader) run(line string) string {
 	}
 	call := Call{All[i], args}
 	_, err := call.Slot()
+	if err == nil {
+		l.compareWays(&call)
+	}
 	var tx kv.Txn
 	tx.Begin(l.Basis)
 	reply := wire.Encode(true, func(out *wire.Output) {

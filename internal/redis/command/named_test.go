@@ -77,6 +77,9 @@ const blocked = "blocked"
 
 // answer returns the reply to a body as it is sent.
 func (l *leader) answer(body Body, resp3 bool) string {
+	if call, isCall := body.(*Call); isCall {
+		l.compareWays(call)
+	}
 	out := wire.Output{RESP3: resp3}
 	tx := l.commit(func(tx *kv.Txn) {
 		if err := body.Exec(tx, &out); err != nil {

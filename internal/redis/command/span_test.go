@@ -378,7 +378,7 @@ func TestRequestsAcrossSlotsTakeEffectWholeAtTheirDecisions(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(60) {
 		m := &market{leader: newLeader(t), oracle: newLeader(t), Rand: rand.New(rand.NewPCG(seed, 0)), states: map[*spanning][]string{}}
-		m.Cramped = seed < 40
+		m.Cramped, m.oracle.isOracle = seed < 40, true
 		for i := range 8 {
 			m.compare(m.leader, fmt.Sprintf("SET {%d}%d.owner ann", i/4, i%4))
 		}

@@ -374,7 +374,7 @@ func (s *scripted) runUntilAccepted() (room bool, err *wire.Error) {
 		}
 		a := s.attempt
 		changes := len(a.draft.Changes()) > 0
-		if !changes && s.frozen != nil && a.draft.Valid() {
+		if s.frozen != nil && a.draft.OnlyRead() {
 			a.unchecked = true
 			err := c.runKeyless(a, s.writes)
 			c.kind = c.op.kind()

@@ -8,6 +8,9 @@ An "independent" check, review or audit was made by a language model that had no
 |---|---|
 | [f35](f35-noack-drops-entries.md), [f36](f36-a-feed-that-is-added-again.md), [f37](f37-numbers-used-again.md), [f38](f38-a-recovery-invents-entries.md), [f39](f39-a-gap-before-pending-entries.md), [f40](f40-a-large-feed-stops-repairs.md) | feeds that dropped, hid, repeated or invented entries, and one that stopped repairs |
 | [numbers-that-leap](numbers-that-leap.md) | how a feed's numbers leap after a restore, while old readers go on reading |
+| [F1](f01-a-cancel-beside-a-script.md) | a cancel beside a script said null, and the sale then applied |
+| [F2](f02-a-release-beside-a-script.md) | a transaction with a script and a `CAS.DO` that deletes crashed its leader |
+| [F3](f03-a-frozen-copy-forgot-a-loss.md) | after a loss, a cancel beside a script said that a lost sale stood |
 
 | Release 0.5.0 | |
 |---|---|

@@ -11,6 +11,10 @@ An "independent" check, review or audit was made by a language model that had no
 | [F1](f01-a-cancel-beside-a-script.md) | a cancel beside a script said null, and the sale then applied |
 | [F2](f02-a-release-beside-a-script.md) | a transaction with a script and a `CAS.DO` that deletes crashed its leader |
 | [F3](f03-a-frozen-copy-forgot-a-loss.md) | after a loss, a cancel beside a script said that a lost sale stood |
+| [one-server](one-server.md) | why only go-redis gets a map of slots; what each cluster client does with one |
+| [closing-for-phpredis](closing-for-phpredis.md) | a close in place of a reply: the options, and why it waits |
+| [f19](f19-phpredis-and-a-failed-scan.md), [f20](f20-phpredis-and-its-own-timeout.md), [f96](f96-phpredis-and-refused-writes.md) | phpredis: a failed `SCAN` or `MGET`, its own timeout, and other false answers |
+| [f21](f21-rueidis-repeats-a-transaction.md), [f22](f22-cluster-clients-split-commands.md), [f81](f81-a-nameless-ioredis-cluster.md), [f83](f83-the-timeout-of-valkey-glide.md) | libraries that repeated or split commands, hung, or gave up early |
 
 | Release 0.5.0 | |
 |---|---|

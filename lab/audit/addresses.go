@@ -75,8 +75,10 @@ func withName(args []string) (named []string, printed func(out string)) {
 
 // greet names the cluster on a new connection to a node, as gateways and Go clients do. Other processes need no greeting.
 func (c *conn) greet(p *Proc) bool {
-	if p == nil || p.name[0] != 'n' {
+	if p == nil {
 		return true
+	} else if p.name[0] != 'n' {
+		return codeOf(c.call("HELLO", "2")) == "" // A gateway would close a silent client's connection in place of some replies.
 	}
 	return codeOf(c.call("TUTTI.HELLO", "1", "1", p.addr(), p.cluster.ownName())) == ""
 }

@@ -254,8 +254,8 @@ func tickets(s *story) {
 }
 
 const pythonPipeline = `import sys, redis
-port, password, first, own = sys.argv[2:]
-p = (redis.RedisCluster if sys.argv[1] == 'cluster' else redis.Redis)('127.0.0.1', int(port), password=password or None).pipeline(transaction=False)
+port, password, first, own = sys.argv[1:]
+p = redis.Redis('127.0.0.1', int(port), password=password or None).pipeline(transaction=False)
 p.get(first); p.incr(own + 'count'); p.set(own + 'seat', 'ann', nx=True)
 try: p.execute()
 except Exception: pass`
@@ -298,11 +298,9 @@ func resend(s *story) {
 		clients["go-redis's cluster client at a gateway, refused "+where] = goRedis(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{g.addr()}, Password: login.password}), first)
 	}
 	for _, python := range []string{"python3", "/usr/bin/python3"} {
-		for _, kind := range []string{"plain", "cluster"} {
-			if exec.Command(python, "-c", "from redis import RedisCluster").Run() == nil {
-				clients["redis-py's "+kind+" client at a gateway"] = func(own string) {
-					exec.Command("timeout", "20", python, "-c", pythonPipeline, kind, itoa(g.port), login.password, down, own).Run()
-				}
+		if exec.Command(python, "-c", "import redis").Run() == nil {
+			clients["redis-py at a gateway"] = func(own string) {
+				exec.Command("timeout", "20", python, "-c", pythonPipeline, itoa(g.port), login.password, down, own).Run()
 			}
 		}
 	}

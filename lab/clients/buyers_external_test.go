@@ -36,24 +36,54 @@ func init() {
 		scriptBuyer("redis-rb", "ruby", "testdata/buyer.rb"))
 }
 
-// The library's own timeout is a minute, and would end in other words.
-func TestPhpredisHearsWhyItsTransactionFailed(t *testing.T) {
+// The gateway takes 1.4 s to give up in an outage, which is longer than this worker waits.
+func TestPhpredisKeepsItsPlaceIfItSendsARequestAgainBeforeItsReply(t *testing.T) {
 	t.Parallel()
 	shareOneSlot(t)
-	for word, outcome := range map[string]kv.Outcome{"NOTAPPLIED": kv.NoQuorum, "TIMEOUT": kv.Unknown, "OOM": kv.Full, "EXECABORT": kv.TooLarge} {
-		t.Run(word, func(t *testing.T) {
-			t.Parallel()
-			s := newStall(t, phpredis, "plain")
-			s.send = phpredis.start(t, *s.path.to.Load(), "plain") // A proxy would part the last reply from the close.
-			seat := s.open()
-			s.fail(outcome)
-			if reply, err := s.step("exec", "ann", seat); err == nil || !strings.HasPrefix(err.Error(), word) {
-				t.Errorf("exec gave %v, %v", reply, err)
-			}
-			s.handOver()
-			s.must("exec", "ann", seat)
-		})
+	s := newStall(t, phpredis, "plain")
+	s.open("hasty", "700")
+	s.fail(kv.NoQuorum)
+	for range 2 {
+		if reply, err := s.step("send", "-", "CAS.DO,{f}req,IFVER,f,0,SET,f,ann"); err == nil {
+			t.Fatalf("in an outage, a hold gives %v", reply)
+		}
 	}
+	s.handOver()
+	keepsItsPlace(t, s.send, "its timeouts")
+}
+
+func TestKnownK17PhpredisGivesAnEmptyArrayForAFailedTransactionInAPipeline(t *testing.T) {
+	t.Parallel()
+	shareOneSlot(t)
+	s := newStall(t, phpredis, "plain")
+	seat := s.open()
+	s.fail(kv.Unknown)
+	var failure error
+	if reply, err := s.step("piped", "ann", seat); err == nil {
+		failure = fmt.Errorf("a transaction that may have applied gives %v, and nothing is thrown", reply)
+	}
+	keepsItsPlace(t, s.send, "the pipeline")
+	knownbug.Expect(t, "K17", failure)
+}
+
+// The gateway answers in time, and sees nothing more of the client until then.
+func TestKnownF20PhpredisLosesItsPlaceAfterAShortTimeoutUnlessItCloses(t *testing.T) {
+	t.Parallel()
+	shareOneSlot(t)
+	s := newStall(t, phpredis, "plain")
+	s.open("hasty", "100")
+	for _, n := range s.nodes {
+		n.with(func() { n.slowness = 300 * time.Millisecond })
+	}
+	if _, err := s.step("send", "-", "CAS.GET,f"); err == nil {
+		t.Skip("the machine is so busy that the timeout came late")
+	}
+	time.Sleep(time.Second)
+	var failure error
+	if reply, err := s.step("send", "-", "ECHO,mine"); err == nil && reply != "mine" {
+		failure = fmt.Errorf("ECHO gives %v", reply)
+	}
+	knownbug.Expect(t, "F20", failure)
 }
 
 func TestTheCallsOfIoredisClusterFailWithTheReason(t *testing.T) {
@@ -63,31 +93,19 @@ func TestTheCallsOfIoredisClusterFailWithTheReason(t *testing.T) {
 	for _, version := range []string{"ioredis", "ioredis5"} {
 		library := scriptBuyer(version, "node", "testdata/buyer.mjs", version)
 		for address, remedy := range map[string]string{gateway: "new Redis(address)", gateway + "," + other: "new Redis(address)", cluster.Addrs()[0]: "tutti gateway"} {
-			if _, err := library.start(t, address, "cluster")(devtest.Context(t), "open", "-"); err == nil || !strings.Contains(err.Error(), remedy) {
-				t.Errorf("the first call of %s at %s gives %v", version, address, err)
+			for _, how := range []string{"-", "nameless"} {
+				if _, err := library.start(t, address, "cluster")(devtest.Context(t), "open", how); err == nil || !strings.Contains(err.Error(), remedy) {
+					t.Errorf("the first call of %s (%s) at %s gives %v", version, how, address, err)
+				}
 			}
 		}
 	}
 }
 
-func TestKnownW100PhpredisGivesFalseForAFailedMget(t *testing.T) {
-	t.Parallel()
-	shareOneSlot(t)
-	s := newStall(t, phpredis, "plain")
-	seat := s.open()
-	s.atLeader("SET", seat, "ann")
-	s.fail(kv.NoQuorum)
-	var failure error
-	if owners, err := s.step("mget", "-", seat); err == nil {
-		failure = fmt.Errorf("in an outage, a sold seat reads as %v, and nothing is thrown", owners)
-	}
-	knownbug.Expect(t, "W100", failure)
-}
-
 func TestAGatewayLogsWhyItRefusesAClusterClient(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
-	for remedy, library := range map[string]buyerLibrary{"new Redis(address)": ioredis, "use its class Redis": phpredis} {
+	for remedy, library := range map[string]buyerLibrary{"new Redis(address)": ioredis, "plain client": phpredis} {
 		gateway := devtest.Gateway(t, cluster)
 		if _, err := library.start(t, gateway.Addr, "cluster")(devtest.Context(t), "open", "-"); err == nil {
 			t.Errorf("%s has connected", library.name)

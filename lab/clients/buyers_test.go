@@ -16,7 +16,13 @@ import (
 //	open -          makes a new client at its defaults
 //	open name NAME  makes one with its option for the name of its connections
 //	open careful -  makes one with the settings that docs/clients.md gives for sending each write once
+//	open hasty MS   also leaves valkey-glide its own timeout, which is otherwise raised, and lowers phpredis's from a minute to MS
 //	count - KEY     adds 4242 to the key
+//	tally - KEY     does so in a transaction, which then reads the key
+//	mget - KEYS     reads keys, given with commas between
+//	del - KEYS      deletes them
+//	scan - -        takes the first step of a scan
+//	eval - SCRIPT   runs a script on the key "f"
 //	fill - KEY      sets the key to 0, 1 and so on up to 99, each padded to 1,000 digits, in one pipeline
 //	series - KEY    appends "0," to "39," to the key without waiting for each, and replies with a 1 for each that was acknowledged, or else a 0
 //	send - WORDS    sends any command, given with commas between its words
@@ -33,7 +39,7 @@ type buyerLibrary struct {
 
 // refusedMap reports whether gateways refuse this client as it connects.
 func (l buyerLibrary) refusedMap(kind string) bool {
-	return kind == "cluster" && (strings.HasPrefix(l.name, "ioredis") || l.name == "phpredis")
+	return kind == "cluster" && l.name != "go-redis"
 }
 
 var kinds = []string{"plain", "cluster"}
@@ -56,8 +62,9 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 	transactions := map[string]*redis.Tx{}
 	return func(ctx context.Context, words ...string) (any, error) {
 		if words[0] == "open" {
+			never := map[string]int{"careful": -1}[words[1]]
 			c = redis.NewUniversalClient(&redis.UniversalOptions{Addrs: strings.Split(addr, ","), ClientName: nameIn(words), IsClusterMode: kind == "cluster",
-				MaxRetries: map[string]int{"careful": -1}[words[1]]})
+				MaxRetries: never, MaxRedirects: never})
 			opened := c
 			t.Cleanup(func() { opened.Close() })
 			return nil, nil
@@ -78,6 +85,21 @@ func startGoRedisBuyer(t testing.TB, addr, kind string) sender {
 			return nil, <-began
 		case "count":
 			return c.IncrBy(ctx, key, 4242).Result()
+		case "tally":
+			p := c.TxPipeline()
+			p.IncrBy(ctx, key, 4242)
+			count := p.Get(ctx, key)
+			_, err := p.Exec(ctx)
+			return count.Val(), err
+		case "mget":
+			return c.MGet(ctx, strings.Split(key, ",")...).Result()
+		case "del":
+			return c.Del(ctx, strings.Split(key, ",")...).Result()
+		case "scan":
+			keys, _, err := c.Scan(ctx, 0, "", 0).Result()
+			return keys, err
+		case "eval":
+			return c.Eval(ctx, key, []string{"f"}).Result()
 		case "fill":
 			p := c.Pipeline()
 			for i := range fillWrites {
@@ -127,7 +149,11 @@ func startRueidisBuyer(t testing.TB, addr, kind string) sender {
 	return func(ctx context.Context, words ...string) (any, error) {
 		if words[0] == "open" {
 			var err error
-			c, err = rueidis.NewClient(rueidis.ClientOption{InitAddress: strings.Split(addr, ","), ClientName: nameIn(words), ForceSingleClient: kind == "plain"})
+			addrs := strings.Split(addr, ",")
+			if kind == "cluster" {
+				addrs = append(addrs, addrs[0]) // Only with several does it insist on a cluster.
+			}
+			c, err = rueidis.NewClient(rueidis.ClientOption{InitAddress: addrs, ClientName: nameIn(words)})
 			if err == nil {
 				t.Cleanup(c.Close)
 			}
@@ -142,6 +168,22 @@ func startRueidisBuyer(t testing.TB, addr, kind string) sender {
 			return nil, own.Do(ctx, c.B().Watch().Key(key).Build()).Error()
 		case "count":
 			return c.Do(ctx, c.B().Incrby().Key(key).Increment(4242).Build()).ToInt64()
+		case "tally":
+			// A context without a deadline makes it pipeline, as it does for a crowd of callers.
+			replies, err := c.DoMulti(t.Context(), c.B().Multi().Build(), c.B().Incrby().Key(key).Increment(4242).Build(), c.B().Get().Key(key).Build(), c.B().Exec().Build())[3].ToArray()
+			if err != nil {
+				return nil, err
+			}
+			return replies[1].ToString()
+		case "mget":
+			return c.Do(ctx, c.B().Mget().Key(strings.Split(key, ",")...).Build()).ToAny()
+		case "del":
+			keys := strings.Split(key, ",")
+			return nil, rueidis.MDel(c, ctx, keys)[keys[0]]
+		case "scan":
+			return c.Do(ctx, c.B().Scan().Cursor(0).Build()).ToAny()
+		case "eval":
+			return c.Do(ctx, c.B().Eval().Script(key).Numkeys(1).Key("f").Build()).ToAny()
 		case "fill":
 			var all rueidis.Commands
 			for i := range fillWrites {

@@ -28,13 +28,10 @@ const withRedisPy7 = "PYTHONPATH=testdata/redis-py-7"
 
 func init() {
 	sellers = append(sellers, caller{"redis-cli", openRedisCLI})
-	callers = append(callers, caller{"ioredis", scriptSender("", "node", "testdata/send.mjs", "ioredis")})
-	for _, kind := range []string{"", "cluster"} {
-		name := func(library string) string { return strings.TrimSpace(library + " " + kind) }
-		callers = append(callers,
-			caller{name("redis-py"), scriptSender(kind, python, "testdata/send.py")},
-			caller{name("node-redis"), scriptSender(kind, "node", "testdata/send.mjs", "node-redis")})
-	}
+	callers = append(callers,
+		caller{"ioredis", scriptSender("", "node", "testdata/send.mjs", "ioredis")},
+		caller{"redis-py", scriptSender("", python, "testdata/send.py")},
+		caller{"node-redis", scriptSender("", "node", "testdata/send.mjs", "node-redis")})
 }
 
 // scriptSender opens a client of the given kind, in a process of its own.
@@ -129,8 +126,5 @@ func TestRedisTools(t *testing.T) {
 	info := run(t, slices.Concat([]string{"redis-cli"}, endpoint(gateway), []string{"INFO", "stats"})...)
 	if !strings.Contains(info, "total_error_replies:0\r") {
 		t.Errorf("the gateway has sent errors:\n%s", info)
-	}
-	if out := run(t, "redis-cli", "--cluster", "check", gateway); !strings.Contains(out, "All 16384 slots covered") {
-		t.Errorf("redis-cli --cluster check printed:\n%s", out)
 	}
 }

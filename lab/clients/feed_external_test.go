@@ -8,9 +8,8 @@ import (
 )
 
 func init() {
-	consumers["redis-py"] = consumer{scriptConsumer(python, "testdata/consume.py", "Redis"), true}
-	consumers["redis-py 7"] = consumer{scriptConsumer("env", withRedisPy7, python, "testdata/consume.py", "Redis"), true}
-	consumers["redis-py 7 cluster"] = consumer{scriptConsumer("env", withRedisPy7, python, "testdata/consume.py", "RedisCluster"), true}
+	consumers["redis-py"] = consumer{scriptConsumer(python, "testdata/consume.py"), true}
+	consumers["redis-py 7"] = consumer{scriptConsumer("env", withRedisPy7, python, "testdata/consume.py"), true}
 	consumers["ioredis"] = consumer{scriptConsumer("node", "testdata/consume.mjs", "ioredis"), true}
 	consumers["redis-streams-broker"] = consumer{scriptConsumer("node", "testdata/consume.mjs", "redis-streams-broker"), false}
 }

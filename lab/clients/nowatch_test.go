@@ -34,9 +34,8 @@ func TestEveryLibrarysWatchIsRefusedAndItsTransactionDoesNotRun(t *testing.T) {
 		// With this name, release 0.4.0 allowed a watch.
 		_, err := send(ctx, "open", "name", "keeps-watch")
 		devtest.Must(t, err)
-		hasTransactions := library.name != "redis-py 4" || kind == "plain"
 		for _, fan := range fans {
-			if _, err := send(ctx, "watch", fan, seat); err == nil || hasTransactions && !strings.Contains(err.Error(), "CAS.SET") {
+			if _, err := send(ctx, "watch", fan, seat); err == nil || !strings.Contains(err.Error(), "CAS.SET") {
 				t.Errorf("WATCH must be refused with a remedy, and got %v", err)
 			}
 		}

@@ -35,8 +35,8 @@ func TestLocksAndLimiters(t *testing.T) {
 		var running sync.WaitGroup
 		for _, program := range programs {
 			for _, library := range program.libraries {
-				if program.argv[0] == "node" && way.client == "cluster" {
-					continue // These use ioredis, whose cluster client gateways refuse.
+				if way.client == "cluster" && (program.argv[0] != inGo || library == "rueidislock") {
+					continue // Of these programs' clients, only go-redis gets a map.
 				}
 				running.Go(func() {
 					t.Run(library+"/"+way.name, func(t *testing.T) {

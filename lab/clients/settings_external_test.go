@@ -34,6 +34,6 @@ func TestAScriptCanForgeNoErrorThatRedisPyKnows(t *testing.T) {
 
 func TestLimitIoredisSendsAWriteAfterItsOwnTimeout(t *testing.T) {
 	t.Parallel()
-	_, late := countThroughRestarts(t, ioredis, "impatient", "-")
+	_, late := countThroughRestarts(t, ioredis, "plain", "impatient", "-")
 	knownbug.Limit(t, late)
 }

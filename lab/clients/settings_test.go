@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -25,8 +24,8 @@ func (s *stall) awaitService() {
 
 // countThroughRestarts has a write meet a gateway that dies before its reply, and another meet one that is away.
 // It returns what went wrong with each.
-func countThroughRestarts(t *testing.T, library buyerLibrary, how ...string) (twice, late error) {
-	s := newStall(t, library, "plain")
+func countThroughRestarts(t *testing.T, library buyerLibrary, kind string, how ...string) (twice, late error) {
+	s := newStall(t, library, kind)
 	key := s.open(how...)
 	s.awaitService()
 	s.path.fatal.Store(new(":4242\r\n"))
@@ -43,6 +42,14 @@ func countThroughRestarts(t *testing.T, library buyerLibrary, how ...string) (tw
 		twice = fmt.Errorf("one INCRBY of 4242 has left %s", count)
 	}
 
+	key += "2"
+	s.path.last.Store(new("+QUEUED\r\n"))
+	s.step("tally", "-", key)
+	resume()
+	if count := s.atLeader("GET", key); count != `$"4242"` && count != "$-1" {
+		twice = fmt.Errorf("one transaction with an INCRBY of 4242 has left %s", count)
+	}
+
 	key += "late"
 	s.path.to.Store(new(""))
 	s.path.snap()
@@ -57,13 +64,9 @@ func countThroughRestarts(t *testing.T, library buyerLibrary, how ...string) (tw
 func TestWithItsListedSettingsNoLibrarySendsAWriteTwiceOrLate(t *testing.T) {
 	t.Parallel()
 	shareOneSlot(t)
-	var running sync.WaitGroup
-	defer running.Wait()
-	for _, library := range buyerLibraries {
-		running.Go(func() {
-			t.Run(library.name, func(t *testing.T) { devtest.Must(t, errors.Join(countThroughRestarts(t, library, "careful", "-"))) })
-		})
-	}
+	eachServed(t, func(t *testing.T, library buyerLibrary, kind string) {
+		devtest.Must(t, errors.Join(countThroughRestarts(t, library, kind, "careful", "-")))
+	})
 }
 
 // The reply to a bare extension is lost. The hold is confirmed while the library connects again.

@@ -84,13 +84,6 @@ func Unread(c net.Conn) (bytes int) {
 	return bytes
 }
 
-// Cork has a little that is written next leave in one packet with the connection's close, if that soon follows.
-func Cork(c net.Conn) {
-	if socket, ok := Underlying(c).(*net.TCPConn); ok {
-		control(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_CORK, 1) })
-	}
-}
-
 // infoOf makes a raw call, which cannot block. After an ordinary one, the goroutine may have to queue for a processor.
 func infoOf(c syscall.Conn) (info unix.TCPInfo, known bool) {
 	control(c, func(fd int) {

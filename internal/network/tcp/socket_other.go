@@ -30,6 +30,3 @@ func Unread(net.Conn) int { return 0 }
 
 // HasUnsent cannot tell on this system.
 func HasUnsent(net.Conn) bool { return false }
-
-// Cork does nothing on this system.
-func Cork(net.Conn) {}

@@ -224,17 +224,6 @@ func (c *Call) Slot() (int, *wire.Error) {
 	return found, nil
 }
 
-// Reveals reports whether the reply says how the call's keys stand, or what they held.
-func (c *Call) Reveals() bool {
-	switch c.Spec.Name {
-	case "getset", "getdel", "getex":
-		return true
-	case "set":
-		return slices.ContainsFunc(c.Args[3:], func(option []byte) bool { return wire.Is(option, "get") })
-	}
-	return !c.Spec.Writes && c.Spec.Keys.First > 0
-}
-
 // KeyCount returns how many keys Keys yields.
 func (c *Call) KeyCount() int {
 	k := c.Spec.Keys

@@ -62,9 +62,10 @@ func ErrUnknown(args Args) *wire.Error {
 	return wire.Errorf(wire.Err, "unknown command '%s', with args beginning with: %s", args[0][:min(len(args[0]), quoted)], start)
 }
 
-// IsRedisError reports whether Redis refuses a malformed read in the same words. An error that has come from a node is known only by its text.
+// IsRedisError reports whether Redis refuses a command in the same words. An error that has come from a node is known only by its text.
 func IsRedisError(err *wire.Error) bool {
-	shared := []*wire.Error{ErrSyntax, ErrInteger, errBitOffset, errBitSought, errFieldType, errOverflowType, errFieldsOnlyRO}
+	shared := []*wire.Error{ErrSyntax, ErrInteger, errFloat, errInfinite, errOverflow, errDecrement, errOffset, errNoKey, errSameKey, errDatabase,
+		errBitOffset, errBitValue, errBitSought, errNotOfMany, errFieldType, errOverflowType, errFieldsOnlyRO}
 	return strings.HasPrefix(err.Text, "wrong number of arguments") || strings.HasPrefix(err.Text, "invalid expire time") ||
 		slices.ContainsFunc(shared, func(known *wire.Error) bool { return known.Text == err.Text })
 }

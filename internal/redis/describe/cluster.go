@@ -8,8 +8,7 @@ import (
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// Cluster serves CLUSTER, but for SLOTS, which depends on who asks.
-// It shows the gateway as a cluster of one node with every slot, so a cluster client needs only its address.
+// Cluster serves CLUSTER. It shows the gateway as a cluster of one node with every slot, so a cluster client needs only its address.
 func Cluster(out *wire.Output, args command.Args, host string, port int) *wire.Error {
 	const first, last = 0, slot.Count - 1
 	var word wire.Word
@@ -18,6 +17,9 @@ func Cluster(out *wire.Output, args command.Args, host string, port int) *wire.E
 		out.Int(int64(slot.Of(args[2])))
 	case n > 0:
 		return command.ErrSubcommand(args)
+	case sub == "slots":
+		out.Array(1)
+		wire.WriteArray(out, first, last, func() { wire.WriteArray(out, host, port, GatewayID) })
 	case sub == "myid" || sub == "myshardid":
 		out.Text(GatewayID)
 	case sub == "info":

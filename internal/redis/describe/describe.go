@@ -29,7 +29,7 @@ func Fields(pairs ...any) string {
 // settings are the Redis settings that come nearest to how Tutti always behaves.
 var settings = [][2]string{
 	{"save", ""}, {"appendonly", "yes"}, {"appendfsync", "always"}, {"maxmemory-policy", "noeviction"},
-	{"databases", "1"}, {"timeout", "0"}, {"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
+	{"databases", "1"}, {"timeout", "0"}, {"cluster-enabled", "no"},
 }
 
 // Config serves CONFIG GET.

@@ -361,6 +361,7 @@ func TestACommandNeitherPassesAWriteNorWaitsBeyondItsTime(t *testing.T) {
 	var callers []*testCaller
 	for _, command := range []string{"GET k", "SET k v", "MGET k other", "MSET k v another v"} {
 		c := call(t, g)
+		c.script("HELLO 2 => [...")
 		c.send(command)
 		callers = append(callers, c)
 	}

@@ -32,7 +32,7 @@ import (
 )
 
 // answerWithin is how long a command may take. With the Go client's tick and some to spare, it makes
-// the promised 1.5 s. The shortest default timeout of a stock client is 2 s.
+// the promised 1.5 s. A library's own timeout must be longer, which docs/clients.md sees to.
 const answerWithin = 1400 * time.Millisecond
 
 // Config describes a gateway. Addrs and one of Listen and Socket are required.
@@ -175,6 +175,9 @@ func (d frontAdapter) Open(socket net.Conn, sender *resp.Sender, charged *fair.A
 
 // ChecksPasswords implements resp.Gateway. A cluster has passwords exactly if it has TLS.
 func (d frontAdapter) ChecksPasswords() bool { return d.cfg.ClusterTLS != nil }
+
+// Stalled implements resp.Gateway.
+func (d frontAdapter) Stalled(now time.Time) time.Duration { return d.pauses.stalled(now) }
 
 // Address implements resp.Gateway.
 func (d frontAdapter) Address(socket net.Conn) (host string, port int) {

@@ -38,6 +38,19 @@ func TestEachReplyIsInItsCallersProtocol(t *testing.T) {
 	}
 }
 
+func TestItIsOneServerToEveryLibraryThatIsNotKnownToBeSafeWithAMap(t *testing.T) {
+	_, g, _ := setUp(t)
+	for _, opening := range []string{"PING => PONG", "HELLO 2 => [...", "CLIENT SETINFO LIB-NAME rueidis => OK", "CLIENT SETINFO LIB-NAME go-redis2 => OK"} {
+		call(t, g).script(opening + `
+			CLUSTER SLOTS => ERR This instance has cluster support disabled...
+			CLUSTER SHARDS => ERR This instance has cluster support disabled...
+			CLUSTER NODES => ERR This instance has cluster support disabled...
+			CLUSTER INFO => ERR This instance has cluster support disabled...
+			CLUSTER KEYSLOT x{c} => 7365
+			CONFIG GET cluster-enabled => [cluster-enabled no]`)
+	}
+}
+
 func TestItIsAClusterOfOneNodeThatPretendsNothing(t *testing.T) {
 	_, g, c := setUp(t)
 	host, port, _ := net.SplitHostPort(g.Addrs()[0])
@@ -226,7 +239,7 @@ func TestACallerHasJustItsOwnRights(t *testing.T) {
 	_, port, _ := net.SplitHostPort(g.Addrs()[0])
 	addr := "localhost:" + port
 
-	callTLS(t, addr, trust).script("AUTH w => OK\nSET k 1 => OK\nCLUSTER SLOTS => [[0 16383 [localhost ...")
+	callTLS(t, addr, trust).script("AUTH w => OK\nSET k 1 => OK\nCLIENT SETINFO LIB-NAME go-redis => OK\nCLUSTER SLOTS => [[0 16383 [localhost ...")
 	c := callTLS(t, addr, trust)
 	c.script(`
 		GET k => NOAUTH...

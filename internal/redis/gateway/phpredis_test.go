@@ -13,11 +13,11 @@ const abortedStepwise = `
 	NOSUCH => ERR...
 	EXEC => EXECABORT...`
 
-func TestTheErrorOfAnExecIsRepeatedForEachCommandOfAClientThatMayBePhpredis(t *testing.T) {
+func TestAClientThatMayBePhpredisGetsTheErrorOfAnExecOnceAndThenAClose(t *testing.T) {
 	_, g, _ := setUp(t)
 	c := call(t, g)
 	c.script(abortedStepwise)
-	c.expect("EXECABORT...", "EXECABORT...", "closed")
+	c.expect("closed")
 }
 
 func TestNoOtherClientLosesItsConnectionAfterAnExec(t *testing.T) {
@@ -35,14 +35,30 @@ func TestNoOtherClientLosesItsConnectionAfterAnExec(t *testing.T) {
 	}
 }
 
-func TestOnlyTuttisOwnRefusalsOfReadsAreRewordedAndOnlyForSilentClients(t *testing.T) {
+func TestOnlyTuttisOwnRefusalsAndFailedScriptsAreRewordedAndOnlyForSilentClients(t *testing.T) {
 	_, g, introduced := setUp(t)
 	long := strings.Repeat("k", 2000)
 	introduced.script("GET " + long + " => ERR a key may hold...")
 	call(t, g).script(`
 		GET ` + long + ` => REFUSED a key may hold...
-		SET ` + long + ` 1 => ERR a key may hold...
+		SET ` + long + ` 1 => REFUSED a key may hold...
+		CAS.SET ` + long + ` 0 1 => ERR a key may hold...
+		RENAME {a}1 {a}2 => ERR no such key
 		GET a b => ERR wrong number...
 		GETRANGE a b c => ERR value is not an integer...
-		EVAL return(redis.error_reply('ERR\32mine')) 0 => ERR mine`)
+		EVAL return(redis.error_reply('ERR\32mine')) 0 => REFUSED mine`)
+}
+
+func TestOnlyAnMgetOrScanThatIsAloneAndMayBePhpredissEndsItsConnectionWhenItFails(t *testing.T) {
+	_, g, introduced := setUp(t)
+	long := strings.Repeat("k", 2000)
+	for _, command := range []string{"MGET " + long, "SCAN 0 COUNT 0"} {
+		call(t, g).script(command + " => closed")
+		introduced.script(command + " => ERR...")
+		pipelining := call(t, g)
+		pipelining.send("SET a 1", command)
+		pipelining.expect("OK", "...")
+		pipelining.script("PING => PONG")
+	}
+	call(t, g).script("mget " + long + " => REFUSED...\nMGET => ERR wrong number...\nPING => PONG")
 }

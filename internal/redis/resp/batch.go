@@ -18,8 +18,6 @@ type batch struct {
 	// started counts its requests that were submitted.
 	started  int
 	keptTurn turns.Kept
-	// awaited is how many replies phpredis would wait for, if the batch is an EXEC that may be its own.
-	awaited int
 }
 
 // runBatch runs every complete request in the input.
@@ -181,7 +179,5 @@ func (c *conn) fail(err *wire.Error) {
 // writeError may be called on any goroutine.
 func (c *conn) writeError(out *wire.Output, to audience, err *wire.Error) {
 	c.counters.Errors[err.Code].Add(1)
-	err = to.word(err)
-	c.lastFailure.Store(err)
-	out.Error(err)
+	out.Error(to.word(err))
 }

@@ -71,9 +71,6 @@ type conn struct {
 	// tunnelled is set if this connection is itself the other end of a tunnel.
 	tunnelled atomic.Bool
 
-	// lastFailure is the last error that was sent, since the last EXEC that may be phpredis's.
-	lastFailure atomic.Pointer[wire.Error]
-
 	// cutShort is the digest of the last script, if that ran out of time after it had begun.
 	cutShort string
 	// endWait, unless nil, ends the CAS.WAIT in hand, which has borrowed memory.
@@ -229,7 +226,6 @@ func (c *conn) serve() {
 			if fatal = c.runBatch(); c.frames != nil {
 				c.replies.crowded.Store(c.budget.Ledger.Now()-began > crowdedAfter)
 			}
-			c.watchExec()
 			if c.wantsFrames {
 				c.beginFrames()
 			}

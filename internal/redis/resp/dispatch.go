@@ -122,7 +122,7 @@ func init() {
 	add("client", -2, serveClient, greetless|stateful)
 	add("acl", -2, serveACL, greetless)
 	add("select", 2, onOutput(selectDatabase), greetless)
-	add("readonly", 1, (*conn).readOnly, gatewaysOnly)
+	add("readonly", 1, (*conn).readOnly, greetless|stateful)
 	add("readwrite", 1, onOutput(agree), gatewaysOnly)
 	add("asking", 1, onOutput(agree), gatewaysOnly)
 
@@ -132,7 +132,7 @@ func init() {
 	add("config", -2, onOutput(describe.Config), greetless)
 	add("role", 1, onOutput(describe.Role), greetless)
 	add("time", 1, tellTime, greetless)
-	add("cluster", -2, (*conn).cluster, gatewaysOnly)
+	add("cluster", -2, (*conn).cluster, greetless)
 	add("scan", -2, onGateway((*forwarder).scan), gatewaysOnly)
 	add("dbsize", 1, onGateway((*forwarder).dbsize), gatewaysOnly)
 	add("flushall", -1, onGateway((*forwarder).flushAll), gatewaysOnly)
@@ -271,9 +271,9 @@ func (c *conn) check(h *handler, args command.Args) (slot int, err *wire.Error) 
 		// A web page can make a browser send HTTP here, with commands in the body.
 		c.quitting = c.frames == nil && (wire.Is(args[0], "post") || wire.Is(args[0], "host:"))
 		return 0, command.ErrUnknown(args)
-	case c.local != nil && (h.flags&gatewaysOnly != 0 || !c.greeted && h.flags&greetless == 0) && !(c.signs.ioredis && h.Name == "cluster"):
+	case c.local != nil && (h.flags&gatewaysOnly != 0 || !c.greeted && h.flags&greetless == 0):
 		return 0, errNotGateway
-	case c.signs.ioredisCluster && h.flags&greetless == 0 && h.Name != "cluster":
+	case c.signs.tookDecoy() && h.flags&greetless == 0:
 		return 0, errIoredisCluster
 	case c.frames != nil && h.flags&stateful != 0:
 		return 0, errStateful

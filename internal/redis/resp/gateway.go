@@ -38,6 +38,8 @@ type Gateway interface {
 	ChecksPasswords() bool
 	// Address returns where a cluster client on this socket should connect.
 	Address(socket net.Conn) (host string, port int)
+	// Stalled returns for how long input that is read now may have waited, because the process has stood still.
+	Stalled(now time.Time) time.Duration
 }
 
 // Upstream carries one connection's commands to the cluster, with that connection's credentials and no others. Only the

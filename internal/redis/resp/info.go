@@ -26,20 +26,15 @@ func serveInfo(c *conn, args command.Args) *wire.Error {
 			return wire.Is(arg, strings.ToLower(title)) || wire.Is(arg, "all") || wire.Is(arg, "default") || wire.Is(arg, "everything")
 		})
 	}
-	// A monitor would otherwise send a node CLUSTER INFO, and count as a client that has lost its way.
-	mode, clustered := "cluster", 1
-	if s.isNode() {
-		mode, clustered = "standalone", 0
-	}
 	sections := [][]any{
-		{"Server", "redis_version", redisVersion, "tutti_version", s.Version, "redis_mode", mode,
+		{"Server", "redis_version", redisVersion, "tutti_version", s.Version, "redis_mode", "standalone",
 			"process_id", os.Getpid(), "uptime_in_seconds", int(time.Since(s.started).Seconds())},
 		{"Clients", "connected_clients", stats.Connections, "maxclients", s.MaxConnections},
 		{"Persistence", "loading", 0},
 		{"Stats", "total_connections_received", stats.Accepted, "rejected_connections", stats.Rejected,
 			"total_commands_processed", stats.TotalCommands(), "total_error_replies", errors, "evicted_keys", 0},
 		{"Replication", "role", "master", "connected_slaves", 0, "master_repl_offset", 0},
-		{"Cluster", "cluster_enabled", clustered},
+		{"Cluster", "cluster_enabled", 0},
 	}
 	// These tell of all users' keys, as DBSIZE does. A gateway holds none.
 	if s.isNode() && !c.identity.confined() && (wanted("Memory") || wanted("Keyspace") || wanted("Coverage")) {

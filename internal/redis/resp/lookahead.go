@@ -127,6 +127,11 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 	} else {
 		size, err = c.parseCommands(a, input)
 	}
+	if len(a.requests) > 0 && len(input) == len(c.input) && c.forwarder != nil && c.signs.silent() {
+		if c.quitting = !c.noteRequests(&a.requests[0], len(a.requests) == 1 && size == len(input)); c.quitting {
+			a.reset()
+		}
+	}
 	if len(a.requests) > 0 {
 		c.profile.sampling.pass(c, a.requests)
 		c.executor.prepare(a)

@@ -13,7 +13,7 @@ import (
 func TestANodeServesNoKeyWithoutAGreeting(t *testing.T) {
 	f := start(t, Config{Dev: true})
 	f.dial().script("SET a secret => OK")
-	harmless := strings.Fields("acl auth client command config echo hello info ping quit reset role select slowlog time tutti.hello tutti.tunnelled")
+	harmless := strings.Fields("acl auth client cluster command config echo hello info ping quit readonly reset role select slowlog time tutti.hello tutti.tunnelled")
 	for _, name := range slices.Sorted(maps.Keys(handlers)) {
 		if slices.Contains(harmless, name) {
 			continue
@@ -36,7 +36,7 @@ func TestANodeServesNoKeyWithoutAGreeting(t *testing.T) {
 // One node's answer would pass for the cluster's.
 func TestANodeServesNobodyWhatNeedsTheWholeCluster(t *testing.T) {
 	c := start(t, Config{Dev: true}).dial()
-	for _, request := range []string{"SCAN 0", "DBSIZE", "FLUSHALL", "FLUSHDB", "CLUSTER SLOTS", "CAS.WAIT 0 a 0", "SUBSCRIBE watch:a"} {
+	for _, request := range []string{"SCAN 0", "DBSIZE", "FLUSHALL", "FLUSHDB", "CLUSTER SLOTS", "CLUSTER NODES", "CLUSTER INFO", "CAS.WAIT 0 a 0", "SUBSCRIBE watch:a"} {
 		c.ask(request, "NOTGATEWAY...")
 	}
 }

@@ -108,6 +108,7 @@ type fakeGateway struct {
 func (g *fakeGateway) Open(net.Conn, *Sender, *fair.Account) Upstream { return g }
 func (g *fakeGateway) ChecksPasswords() bool                          { return g.grants != nil }
 func (g *fakeGateway) Address(net.Conn) (string, int)                 { return "", 0 }
+func (g *fakeGateway) Stalled(time.Time) time.Duration                { return 0 }
 func (g *fakeGateway) Bundle(*Pipelined) bool                         { return false }
 func (g *fakeGateway) Expect(bool) time.Duration                      { return 0 }
 func (g *fakeGateway) CutOff()                                        {}

@@ -1,9 +1,10 @@
 package resp
 
 import (
+	"strings"
+
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/redis/command"
-	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -18,10 +19,10 @@ type audience uint8
 const (
 	// stockClient is a caller of a gateway.
 	stockClient audience = iota
-	// silentReader is a stock client that has not said what it is, and reads. It may be phpredis, which gives the same
-	// false for an error that begins with ERR as for an absent key. silentScript is one that runs a script.
-	silentReader
-	silentScript
+	// silentClient is a stock client that has not said what it is. It may be phpredis, which gives the same false for an error
+	// that begins with ERR as for an absent key, and throws nothing. silentExec is one that ends a transaction.
+	silentClient
+	silentExec
 	// loggedOut is one that can have had nothing run that would matter.
 	loggedOut
 	// ownClient is a caller of a node. If it is served any key it is the Go client, which knows that a refusal is of one command.
@@ -36,22 +37,27 @@ func (c *conn) audienceFor(call *command.Call) audience {
 	case c.role == auth.None:
 		return loggedOut
 	case !c.signs.silent() || call.Spec == nil:
-	case call.HasScript():
-		return silentScript
-	case call.Reveals():
-		return silentReader
+	case call.Spec.Name == "exec":
+		return silentExec
+	case call.HasScript(), call.Spec.Keys.First > 0 && !(call.Spec.Writes && strings.HasPrefix(call.Spec.Name, "cas.")):
+		return silentClient // For a CAS write, false means what it says: nothing has applied.
 	}
 	return stockClient
 }
 
+// longestExecError is what phpredis reads of one in a pipeline. It would take the rest for the next reply.
+const longestExecError = 230
+
 // word returns what is sent for an error.
 func (a audience) word(err *wire.Error) *wire.Error {
+	if a == silentExec && len(err.Text) > longestExecError {
+		err = &wire.Error{Code: err.Code, Text: err.Text[:longestExecError]}
+	}
 	misleads := err.Code == wire.ClusterDown || err.Code == wire.TryAgain && a != loggedOut
 	switch {
 	case misleads && a != ownClient:
 		return &wire.Error{Code: wire.Custom, Text: wire.NotApplied + " " + err.Text}
-	case err.Code != wire.Err:
-	case a == silentReader && !command.IsRedisError(err), a == silentScript && (script.IsOverLimit(err) || err.Text == errLongReply.Text):
+	case err.Code == wire.Err && a == silentClient && !command.IsRedisError(err):
 		return &wire.Error{Code: wire.Custom, Text: wire.Refused + " " + err.Text}
 	}
 	return err

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/base/fair"
@@ -40,10 +41,20 @@ func TestAStockClientIsNeverInvitedToSendAPipelineAgain(t *testing.T) {
 
 func TestNoRefusalOfASilentClientCanPassForAnAbsentKey(t *testing.T) {
 	f := start(t, Config{Gateway: &refusingGateway{refusal: errLongReply}})
-	for _, command := range []string{"GET a", "EVAL return(1) 1 a", "EXISTS a", "GETDEL a", "SET a 1 NX GET"} {
+	for _, command := range []string{"GET a", "EVAL return(1) 1 a", "EXISTS a", "GETDEL a", "SET a 1 NX GET", "DEL a"} {
 		f.dial().script(command + " => REFUSED ...")
 		f.dial().script("HELLO 2 => [...\n" + command + " => ERR ...")
 		f.dial().introduced().script(command + " => ERR ...")
 	}
-	f.dial().script("SET a get => ERR ...")
+	f.dial().script("CAS.SET a 0 1 => ERR ...")
+}
+
+func TestTheErrorOfASilentClientsExecFitsTheBufferOfPhpredis(t *testing.T) {
+	const buffer = 253
+	c := start(t, Config{Gateway: &refusingGateway{refusal: wire.Errorf(wire.PrefixClosed, "%s", strings.Repeat("p", 2*buffer))}}).dial()
+	c.send("MULTI", "SET a 1", "EXEC")
+	c.expect("OK", "QUEUED", "PREFIXCLOSED "+strings.Repeat("p", longestExecError))
+	if longest := len("-PREFIXCLOSED \r\n") + longestExecError; longest > buffer {
+		t.Errorf("an error may have %d bytes", longest)
+	}
 }

@@ -65,6 +65,9 @@ type replies struct {
 	broken       bool // the socket has failed, and replies are discarded
 	unfinished   int  // counts the submitted requests that have no place yet
 	anyFinished  bool // since the last call of pacedByCluster
+	// awaited is for a client that may be phpredis, and inputs counts how often that has sent requests.
+	awaited awaited
+	inputs  int
 
 	// socketMu is held while whole replies are written, and covers deadlineSet.
 	socketMu    sync.Mutex
@@ -336,7 +339,8 @@ func (r *replies) hasRoom() bool {
 func (r *replies) send() {
 	for r.ready != nil || r.first != nil && r.first.done {
 		out, finished, broken := r.ready, r.takeFinished(), r.broken
-		r.ready = nil
+		asked, inputs := r.awaited, r.inputs
+		r.ready, r.awaited = nil, awaited{}
 		r.mu.Unlock()
 
 		if out == nil {
@@ -361,7 +365,7 @@ func (r *replies) send() {
 		if out.Len() > 2*batchOutput {
 			stalled = time.AfterFunc(stalledAfter, r.chargeStalled)
 		}
-		broken = broken || r.outlet.transmit(out, now) != nil
+		broken = broken || !asked.since.IsZero() && !r.vet(asked, inputs, out) || r.outlet.transmit(out, now) != nil
 		if stalled != nil {
 			stalled.Stop()
 		}
@@ -369,7 +373,9 @@ func (r *replies) send() {
 		r.conn.budget.Cover(&borrowed, 0)
 
 		r.mu.Lock()
-		r.broken = broken
+		if r.broken = broken; !r.awaited.since.IsZero() {
+			r.awaited.since = time.Now() // Until now the client had an earlier reply to read.
+		}
 		if r.backlog -= cost; r.backlog <= budget.Allowance {
 			r.conn.budget.Cover(&r.loan, 0)
 		}

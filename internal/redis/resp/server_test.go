@@ -27,7 +27,7 @@ func TestHandshake(t *testing.T) {
 	start(t, Config{}).dial().script(`
 		GET a => nil
 		HELLO 4 => NOPROTO ...
-		HELLO 3 SETNAME box => map[server tutti version 7.2.0 proto 3 id 1 mode cluster role master modules []]
+		HELLO 3 SETNAME box => map[server tutti version 7.2.0 proto 3 id 1 mode standalone role master modules []]
 		GET a => null
 		CLIENT GETNAME => box
 		CLIENT SETINFO LIB-NAME x => OK

@@ -10,8 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
-// redisVersion is the version that clients are told. From 8 on, rueidis would read the map
-// from CLUSTER SHARDS, which is several times larger than CLUSTER SLOTS.
+// redisVersion is the version that clients are told.
 const redisVersion = "7.2.0"
 
 const maxClientName = 256
@@ -47,7 +46,7 @@ func (c *conn) hello(args command.Args) *wire.Error {
 		proto = 3
 	}
 	wire.WriteMap(c.out, "server", "tutti", "version", redisVersion, "proto", proto, "id", int(c.id),
-		"mode", "cluster", "role", "master", "modules", []string{})
+		"mode", "standalone", "role", "master", "modules", []string{})
 	return nil
 }
 
@@ -86,7 +85,6 @@ func (s *session) setName(name []byte) *wire.Error {
 		return wire.Errorf(wire.Err, "Client names cannot contain spaces, newlines or special characters.")
 	}
 	s.name = string(name)
-	s.signs.noteName(s.name)
 	return nil
 }
 
@@ -129,7 +127,7 @@ func (s *session) client(out *wire.Output, id uint64, socket net.Conn, args comm
 
 func selectDatabase(out *wire.Output, args command.Args) *wire.Error {
 	if string(args[1]) != "0" {
-		return wire.Errorf(wire.Err, "SELECT is not allowed in cluster mode")
+		return wire.Errorf(wire.Err, "DB index is out of range")
 	}
 	return wire.Confirm(out, nil)
 }

@@ -29,7 +29,6 @@ type transaction struct {
 	writes   bool
 	scripted bool // it has a script
 	stepwise bool // its MULTI may be phpredis's
-	queued   int  // how many commands were answered QUEUED
 	cost     int
 	keys     int // a call without keys counts as one
 	bytes    int // of the queued calls' arguments
@@ -98,7 +97,7 @@ func (c *conn) begin(command.Args) *wire.Error {
 	if c.inMulti() {
 		return wire.Errorf(wire.Err, "MULTI calls can not be nested")
 	}
-	c.beginTransaction().stepwise = c.sentAlone(loneMulti)
+	c.beginTransaction().stepwise = string(c.input) == loneMulti
 	c.out.OK()
 	return nil
 }
@@ -125,7 +124,6 @@ func (c *conn) queue(h *handler, at int) *wire.Error {
 		t.addCall(&c.call)
 	}
 	t.addSlot(at)
-	t.queued++
 	c.out.Status("QUEUED")
 	return nil
 }
@@ -153,7 +151,6 @@ func (c *conn) exec(command.Args) *wire.Error {
 	}
 	t := c.multi
 	defer c.endTransaction()
-	c.noteExec(t)
 	switch {
 	case c.refusedWatch:
 		return errAfterWatch

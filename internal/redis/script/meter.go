@@ -42,13 +42,8 @@ var (
 )
 
 func overLimit(what string, limits ...any) *wire.Error {
-	return wire.Errorf(wire.Err, "the script "+what+stopped, limits...)
+	return wire.Errorf(wire.Err, "the script "+what+", so it was stopped and has changed nothing", limits...)
 }
-
-const stopped = ", so it was stopped and has changed nothing"
-
-// IsOverLimit reports whether an error is that of a script which was stopped at a limit.
-func IsOverLimit(err *wire.Error) bool { return strings.HasSuffix(err.Text, stopped) }
 
 // stop ends a run or a compilation, in a way that pcall cannot catch.
 func stop(reason *wire.Error) { panic(reason) }

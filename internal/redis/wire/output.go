@@ -43,6 +43,15 @@ func (o *Output) Since(m Mark) (copied, shared int) {
 // ErrorSince returns what ParseError makes of the one reply that has been written after m.
 func (o *Output) ErrorSince(m Mark) *Error { return ParseError(o.bytes[m.bytes:]) }
 
+// FirstError returns the text of the first reply, if that is an error.
+func (o *Output) FirstError() string {
+	if len(o.bytes) == 0 || o.bytes[0] != '-' || len(o.shared) > 0 && o.shared[0].at == 0 {
+		return ""
+	}
+	text, _, _ := strings.Cut(string(o.bytes[1:]), "\r\n")
+	return text
+}
+
 // Rewind drops everything after m.
 func (o *Output) Rewind(m Mark) {
 	clear(o.shared[m.shared:])

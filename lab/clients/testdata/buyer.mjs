@@ -8,6 +8,11 @@ import { setTimeout as sleep } from "node:timers/promises";
  * @property {(key: string) => Promise<unknown>} watch
  * @property {(key: string) => Promise<unknown>} get
  * @property {(key: string) => Promise<unknown>} [count]
+ * @property {(key: string) => Promise<unknown>} [tally]
+ * @property {(keys: string) => Promise<unknown>} mget
+ * @property {(keys: string) => Promise<unknown>} del
+ * @property {() => Promise<unknown>} [scan]
+ * @property {(script: string) => Promise<unknown>} [eval]
  * @property {(key: string) => Promise<unknown>} [fill]
  * @property {(key: string) => Promise<string>} series
  * @property {(words: string) => Promise<unknown>} send takes them with commas between
@@ -15,7 +20,7 @@ import { setTimeout as sleep } from "node:timers/promises";
  * @property {(key: string, fan: string) => Promise<unknown>} buy gives null if the transaction did not apply
  */
 
-/** @typedef {{careful?: boolean, timeout?: number, name?: string}} Options */
+/** @typedef {{careful?: boolean, timeout?: number, name?: string, factory?: boolean, nameless?: boolean}} Options */
 
 const [library, address, kind] = process.argv.slice(2);
 const addresses = address.split(",").map((each) => ({ host: each.split(":")[0], port: Number(each.split(":")[1]) }));
@@ -39,8 +44,8 @@ async function unawaited(append) {
 }
 
 /** @type {(options: Options) => Promise<Buyer>} */
-async function openIoredis({ name, careful, timeout }) {
-  const redisOptions = { connectionName: name, commandTimeout: timeout, ...(careful && { maxRetriesPerRequest: 0, enableOfflineQueue: false }) };
+async function openIoredis({ name, careful, timeout, nameless }) {
+  const redisOptions = { connectionName: name, commandTimeout: timeout, disableClientInfo: nameless, ...(careful && { maxRetriesPerRequest: 0, enableOfflineQueue: false }) };
   /** @type {typeof import("ioredis")} */
   const { Cluster, Redis } = await import(library);
   const tutti = kind === "cluster" ? new Cluster(urls, { redisOptions }) : new Redis(urls[0], redisOptions);
@@ -51,6 +56,11 @@ async function openIoredis({ name, careful, timeout }) {
     get: (key) => tutti.get(key),
     buy: (key, fan) => tutti.multi().set(key, fan).exec(),
     count: (key) => tutti.incrby(key, 4242),
+    tally: async (key) => (await tutti.multi().incrby(key, 4242).get(key).exec())?.[1][1],
+    mget: (keys) => tutti.mget(keys.split(",")),
+    del: (keys) => tutti.del(keys.split(",")),
+    scan: () => tutti.scan(0),
+    eval: (script) => tutti.eval(script, 1, "f"),
     series: (key) => unawaited((piece) => tutti.append(key, piece)),
     size: () => tutti.dbsize(),
     send: (words) => tutti.call(words.split(",")[0], words.split(",").slice(1)),
@@ -61,25 +71,18 @@ async function openIoredis({ name, careful, timeout }) {
 /** @type {(options: Options) => Promise<Buyer>} */
 async function openNodeRedis({ name, careful }) {
   const { createClient, createCluster } = await import("redis");
-  if (kind === "cluster") {
-    const tutti = await createCluster({ rootNodes: urls.map((url) => ({ url })), defaults: { name } }).on("error", ignore).connect();
-    return {
-      watch: (key) => tutti.sendCommand(key, false, ["WATCH", key]),
-      fill: (key) => Promise.all(fillers.map((value) => tutti.set(key, value))),
-      get: (key) => tutti.get(key),
-      count: (key) => tutti.incrBy(key, 4242),
-      series: (key) => unawaited((piece) => tutti.append(key, piece)),
-      size: () => tutti.dbSize(),
-      send: (words) => tutti.sendCommand(undefined, false, words.split(",")),
-      buy: (key, fan) => tutti.multi().set(key, fan).exec(),
-    };
-  }
+  if (kind === "cluster") await createCluster({ rootNodes: urls.map((url) => ({ url })) }).on("error", ignore).connect();
   const tutti = await createClient({ url: urls[0], name, disableOfflineQueue: careful }).on("error", ignore).connect();
   return {
     watch: (key) => tutti.watch(key),
     get: (key) => tutti.get(key),
     buy: (key, fan) => tutti.multi().set(key, fan).exec(),
     count: (key) => tutti.incrBy(key, 4242),
+    tally: async (key) => (await tutti.multi().incrBy(key, 4242).get(key).exec())[1],
+    mget: (keys) => tutti.mGet(keys.split(",")),
+    del: (keys) => tutti.del(keys.split(",")),
+    scan: () => tutti.scan("0"),
+    eval: (script) => tutti.eval(script, { keys: ["f"] }),
     series: (key) => unawaited((piece) => tutti.append(key, piece)),
     size: () => tutti.dbSize(),
     send: (words) => tutti.sendCommand(words.split(",")),
@@ -88,21 +91,15 @@ async function openNodeRedis({ name, careful }) {
 }
 
 /** @type {(options: Options) => Promise<Buyer>} */
-async function openGlide({ name }) {
-  const { Batch, ClusterBatch, GlideClient, GlideClusterClient, Logger } = await import("@valkey/valkey-glide");
+async function openGlide({ name, factory }) {
+  const { Batch, GlideClient, GlideClusterClient, Logger } = await import("@valkey/valkey-glide");
   Logger.init("off");
-  // The defaults of 250 ms and 2 s are too short for a busy machine.
-  const options = { addresses, clientName: name, requestTimeout: 5000, advancedConfiguration: { connectionTimeout: 10000 } };
-  const tutti = kind === "cluster" ? await GlideClusterClient.createClient(options) : await GlideClient.createClient(options);
+  // On a busy machine, connecting can take longer than the default of 2 s.
+  const options = { addresses, clientName: name, requestTimeout: factory ? undefined : 5000, advancedConfiguration: { connectionTimeout: 10000 } };
+  if (kind === "cluster") await GlideClusterClient.createClient(options);
+  const tutti = await GlideClient.createClient(options);
   /** @type {(commands: string[][]) => Promise<unknown[] | null>} */
-  const inBatch = (commands) => {
-    const [batch, clusterBatch] = [new Batch(false), new ClusterBatch(false)];
-    for (const command of commands) {
-      batch.customCommand(command);
-      clusterBatch.customCommand(command);
-    }
-    return tutti instanceof GlideClient ? tutti.exec(batch, false) : tutti.exec(clusterBatch, false);
-  };
+  const inBatch = (commands) => tutti.exec(commands.reduce((batch, command) => batch.customCommand(command), new Batch(false)), false);
   return {
     watch: (key) => tutti.watch([key]),
     fill: (key) => inBatch(fillers.map((value) => ["SET", key, value])),
@@ -110,9 +107,13 @@ async function openGlide({ name }) {
     size: () => tutti.dbsize(),
     send: (words) => tutti.customCommand(words.split(",")),
     count: (key) => tutti.incrBy(key, 4242),
+    tally: async (key) => (await tutti.exec(new Batch(true).incrBy(key, 4242).get(key), true))?.[1],
+    mget: (keys) => tutti.mget(keys.split(",")),
+    del: (keys) => tutti.del(keys.split(",")),
+    scan: () => tutti.scan("0"),
+    eval: (script) => tutti.customCommand(["EVAL", script, "1", "f"]),
     get: (key) => tutti.get(key),
-    buy: (key, fan) =>
-      tutti instanceof GlideClient ? tutti.exec(new Batch(true).set(key, fan), true) : tutti.exec(new ClusterBatch(true).set(key, fan), true),
+    buy: (key, fan) => tutti.exec(new Batch(true).set(key, fan), true),
   };
 }
 
@@ -123,7 +124,7 @@ let buyer;
 /** @type {(step: string, fan: string, key: string) => Promise<unknown>} */
 async function take(step, fan, key) {
   if (step === "open") {
-    buyer = await open({ careful: { careful: true, timeout: 2000 }, impatient: { timeout: 2000 } }[fan] ?? { name: key });
+    buyer = await open({ careful: { careful: true, timeout: 2000 }, impatient: { timeout: 2000 }, hasty: { factory: true }, nameless: { nameless: true } }[fan] ?? { name: key });
     return null;
   }
   const method = /** @type {keyof Buyer} */ (step === "browse" ? "get" : step);

@@ -3,30 +3,32 @@
 
 [, $address, $kind] = $argv;
 
-function open(string $address, string $kind): Redis|RedisCluster
+function open(string $address, string $kind, float $timeout): Redis|RedisCluster
 {
     if ($kind === 'cluster') {
         return new RedisCluster(null, explode(',', $address), 5, 5);
     }
     [$host, $port] = explode(':', $address);
     $tutti = new Redis();
-    $tutti->connect($host, (int) $port, 3);
+    $tutti->connect($host, (int) $port, 3, null, 0, $timeout);
     return $tutti;
 }
 
 while (($line = fgets(STDIN)) !== false) {
     [$step, $fan, $key] = explode(' ', rtrim($line)) + [2 => ''];
+    $cursor = null;
     try {
         $result = ['reply' => match ($step) {
-            'open' => (bool) ($tutti = open($address, $kind)),
+            'open' => (bool) ($tutti = open($address, $kind, $fan === 'hasty' ? $key / 1000 : 0)),
             'watch' => $tutti->watch($key),
             'count' => $tutti->incrBy($key, 4242),
-            'set' => $tutti->set($key, $fan, ['nx']),
-            'eval' => $tutti->eval("return redis.call('set', KEYS[1], 1)", [$key], 1),
-            'rawCommand' => $tutti->rawCommand('CAS.SET', $key, 0, $fan),
-            'exec' => $tutti->multi()->set($key, $fan)->expire($key, 600)->get($key)->exec(),
+            'eval' => $tutti->eval($key, ['f'], 1),
+            'tally' => $tutti->multi()->incrBy($key, 4242)->get($key)->exec()[1],
+            'del' => $tutti->del(explode(',', $key)),
+            'scan' => $tutti->scan($cursor),
+            'piped' => $tutti->pipeline()->multi()->set($key, $fan)->exec()->exec(),
             'browse' => $tutti->get($key) ?: null,
-            'mget' => $tutti->mget([$key]),
+            'mget' => $tutti->mget(explode(',', $key)),
             'fill' => array_reduce(range(0, 99), fn ($pipeline, $i) => $pipeline->set($key, sprintf('%01000d', $i)), $tutti->pipeline())->exec(),
             'series' => implode(array_map(fn ($i) => (int) is_int($tutti->append($key, "$i,")), range(0, 39))),
             'send' => $tutti->rawCommand(...explode(',', $key)),

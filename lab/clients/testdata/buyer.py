@@ -17,6 +17,7 @@ class Buyer:
     def __init__(self, address: str, kind: str, how: str, value: str = "") -> None:
         options: dict[str, dict[str, Any]] = {
             "-": {},
+            "hasty": {},
             "name": {"client_name": value},
             "careful": {"retry": Retry(NoBackoff(), 0)},
         }
@@ -58,6 +59,21 @@ class Buyer:
     def count(self, _fan: str, key: str) -> Any:
         return self.tutti.incrby(key, 4242)
 
+    def tally(self, _fan: str, key: str) -> Any:
+        return self.tutti.pipeline().incrby(key, 4242).get(key).execute()[1]
+
+    def mget(self, _fan: str, keys: str) -> Any:
+        return self.tutti.mget(keys.split(","))
+
+    def delete(self, _fan: str, keys: str) -> Any:
+        return self.tutti.delete(*keys.split(","))
+
+    def scan(self, _fan: str, _key: str) -> Any:
+        return self.tutti.scan()
+
+    def eval(self, _fan: str, script: str) -> Any:
+        return self.tutti.eval(script, 1, "f")
+
     def buy(self, fan: str, key: str) -> bool:
         if fan not in self.pipelines:
             return False  # The exception of watch() has ended her attempt.
@@ -77,7 +93,7 @@ def main() -> None:
             if step == "open":
                 buyer = Buyer(address, kind, fan, *keys)
             else:
-                result["reply"] = getattr(buyer, step)(fan, *keys)
+                result["reply"] = getattr(buyer, {"del": "delete"}.get(step, step))(fan, *keys)
         except Exception as error:  # Version 4's cluster client raises some of Python's own.
             result["error"] = str(error)
         print(json.dumps(result), flush=True)

@@ -12,11 +12,16 @@ $stdin.each_line do |line|
   reply =
     case step
     when "open"
-      options = { "careful" => { reconnect_attempts: 0 } }.fetch(fan, { id: key })
+      options = { "careful" => { reconnect_attempts: 0 }, "hasty" => {} }.fetch(fan, { id: key })
       tutti = kind == "cluster" ? Redis.new(cluster: urls, **options) : Redis.new(url: urls[0], **options)
       nil
     when "watch" then tutti.watch(key)
     when "count" then tutti.incrby(key, 4242)
+    when "tally" then tutti.multi { |transaction| transaction.incrby(key, 4242) && transaction.get(key) }[1]
+    when "mget" then tutti.mget(*key.split(","))
+    when "del" then tutti.del(*key.split(","))
+    when "scan" then tutti.scan(0)
+    when "eval" then tutti.eval(key, keys: ["f"])
     when "browse" then tutti.get(key)
     when "fill" then tutti.pipelined { |pipeline| 100.times { |i| pipeline.set(key, format("%01000d", i)) } }
     when "series" then tutti.pipelined { |pipeline| 40.times { |i| pipeline.append(key, "#{i},") } }.map { |length| length.is_a?(Integer) ? 1 : 0 }.join

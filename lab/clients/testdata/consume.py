@@ -21,11 +21,11 @@ def consume(tutti: redis.Redis, stream: str, group: str) -> None:
 
 
 def main() -> None:
-    kind, address, stream, group = sys.argv[1:]
+    address, stream, group = sys.argv[1:]
     while True:
         try:
-            consume(getattr(redis, kind).from_url(f"redis://{address}", decode_responses=True), stream, group)
-        except (redis.ConnectionError, redis.exceptions.RedisClusterException):
+            consume(redis.from_url(f"redis://{address}", decode_responses=True), stream, group)
+        except redis.ConnectionError:
             time.sleep(0.1)
 
 

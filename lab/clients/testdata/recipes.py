@@ -8,7 +8,7 @@ import uuid
 import redis
 
 host, port = sys.argv[3].rsplit(":", 1)
-client = (redis.RedisCluster if sys.argv[2] == "cluster" else redis.Redis)(host=host, port=int(port))
+client = redis.Redis(host=host, port=int(port))
 name = uuid.uuid4().hex
 SHORT, LONG = 2, 60
 

@@ -3,9 +3,9 @@
 
 import { createInterface } from "node:readline";
 import { Redis } from "ioredis";
-import { createClient, createCluster } from "redis";
+import { createClient } from "redis";
 
-const [library, address, kind] = process.argv.slice(2);
+const [library, address] = process.argv.slice(2);
 const url = `redis://${address}`;
 const ignore = () => {};
 let send;
@@ -13,9 +13,6 @@ if (library === "ioredis") {
   const tutti = new Redis(url);
   tutti.on("error", ignore);
   send = (words) => tutti.call(...words);
-} else if (kind === "cluster") {
-  const tutti = await createCluster({ rootNodes: [{ url }] }).on("error", ignore).connect();
-  send = (words) => tutti.sendCommand(words[1], false, words);
 } else {
   const tutti = await createClient({ url }).on("error", ignore).connect();
   send = (words) => tutti.sendCommand(words);

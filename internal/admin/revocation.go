@@ -3,22 +3,17 @@ package admin
 import (
 	"context"
 	"errors"
-	"net"
-	"slices"
-	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/wait"
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
-// This file keeps a revoked password from working at a node that was stopped at the time, without needing the root.
-// A revocation succeeds once it is on the disks of most members, and all the others are stopped. So a node that starts
-// finds it at any member whose users are current, and among any half of the members. Until then it lets no named user in.
+// A revocation succeeds only once every member has it. This file guards against what is left: a revocation that has failed, since
+// a node was away, and a disk that has gone back to before one. A node that starts lets no named user in until it has heard from
+// the root, or from a member whose users are current, or from half of the members.
 
 const (
 	// loginPatience is how long a login waits for the users to be current. The Go client waits for longer.
@@ -66,8 +61,11 @@ func (s *Server) compareUsers(ctx context.Context) {
 }
 
 func missesNoRevocation(state *meta.State, reports map[quorum.NodeID]*report) bool {
-	answered, vouched := 0, false
+	members, answered, vouched := 0, 0, false
 	for _, n := range state.Nodes() {
+		if n.State < meta.Lost {
+			members++
+		}
 		switch r := reports[n.ID]; {
 		case r == nil:
 		case r.Revision > state.Revision:
@@ -77,48 +75,5 @@ func missesNoRevocation(state *meta.State, reports map[quorum.NodeID]*report) bo
 			vouched = vouched || r.Confirmed || r.UsersCompared
 		}
 	}
-	return vouched || 2*answered >= countMembers(state.Nodes())
-}
-
-func countMembers(nodes []*meta.Node) (members int) {
-	for _, n := range nodes {
-		if n.State < meta.Lost {
-			members++
-		}
-	}
-	return members
-}
-
-// findStopped names those of the unheard nodes that will have a change before they next let a named user in. It must come
-// after the others have it, or one of those could tell a node that has since started that it lacks nothing.
-func (s *Server) findStopped(ctx context.Context, all, unheard []*meta.Node, running func(*meta.Node) bool) (stopped []string) {
-	if 2*countMembers(unheard) >= countMembers(all) {
-		return nil
-	}
-	var mu sync.Mutex
-	s.askOthers(unheard, func(n *meta.Node, _ time.Duration) {
-		// An older release may let users in as soon as it starts, and only the stamp keeps the node from going back to one.
-		if n.Versions.Stamp >= compat.Base && !running(n) && listensNowhere(ctx, n) {
-			mu.Lock()
-			defer mu.Unlock()
-			stopped = append(stopped, n.Name)
-		}
-	})
-	slices.Sort(stopped)
-	return stopped
-}
-
-// listensNowhere reports whether a node's machine refuses connections to all its ports. Silence shows nothing.
-func listensNowhere(ctx context.Context, n *meta.Node) bool {
-	dialer := net.Dialer{Timeout: reportTimeout}
-	for _, addr := range []string{n.ClientAddr, n.PeerAddr, n.HTTPAddr} {
-		conn, err := dialer.DialContext(ctx, "tcp", addr)
-		if err == nil {
-			conn.Close()
-		}
-		if !errors.Is(err, syscall.ECONNREFUSED) {
-			return false
-		}
-	}
-	return true
+	return vouched || 2*answered >= members
 }

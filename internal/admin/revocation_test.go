@@ -1,10 +1,8 @@
 package admin
 
 import (
-	"net"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -28,40 +26,6 @@ func TestWhoCanTellANodeThatItHasMissedNoRevocation(t *testing.T) {
 	} {
 		if got := missesNoRevocation(state, c.reports); got != c.enough {
 			t.Errorf("%s: enough=%t", name, got)
-		}
-	}
-}
-
-func TestARevocationPassesOverOnlyNodesThatAreStoppedAndWillAsk(t *testing.T) {
-	open, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer open.Close()
-	// Nothing can listen on the port of a connection's near end.
-	conn, err := net.Dial("tcp", open.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	closed, self := conn.LocalAddr().String(), &meta.Node{ID: 1}
-	for name, c := range map[string]struct {
-		members        int
-		stamp          compat.Version
-		httpAddr       string
-		heard, stopped bool
-	}{
-		"stopped":             {3, compat.Base, closed, false, true},
-		"half of the members": {2, compat.Base, closed, false, false},
-		"it may go back":      {3, compat.Base - 1, closed, false, false},
-		"one port is open":    {3, compat.Base, open.Addr().String(), false, false},
-		"heard by others":     {3, compat.Base, closed, true, false},
-	} {
-		n := &meta.Node{ID: 2, ClientAddr: closed, PeerAddr: closed, HTTPAddr: c.httpAddr, Versions: compat.Standing{Range: compat.Release, Stamp: c.stamp}}
-		all := []*meta.Node{n, self, {ID: 3}}[:c.members]
-		got := NewServer(Config{Self: self}).findStopped(t.Context(), all, all[:1], func(*meta.Node) bool { return c.heard })
-		if len(got) > 0 != c.stopped {
-			t.Errorf("%s: got %q", name, got)
 		}
 	}
 }

@@ -35,8 +35,6 @@ type Users struct {
 	Users    []User         `json:"users"`
 	// Unheard names, after a change, the nodes that are not known to have it.
 	Unheard []string `json:"unheard,omitempty"`
-	// Stopped names those of them that will have it before they next let a named user in.
-	Stopped []string `json:"stopped,omitempty"`
 }
 
 // User describes a named user.
@@ -174,31 +172,28 @@ func (s *Server) changeUser(ctx context.Context, c UserChange) (*Users, error) {
 		return nil, err
 	}
 	list := usersOf(state)
-	unheard, reports := s.awaitHeard(ctx, state.Nodes(), list.Revision)
-	for _, n := range unheard {
-		list.Unheard = append(list.Unheard, n.Name)
-	}
-	slices.Sort(list.Unheard)
-	if c.Verb.Revokes() {
-		list.Stopped = s.findStopped(ctx, state.Nodes(), unheard, func(n *meta.Node) bool { return seenRunning(n, reports) })
-	}
+	list.Unheard = s.awaitHeard(ctx, state.Nodes(), list.Revision)
 	return list, nil
 }
 
 // Revokes reports whether the verb takes passwords away.
 func (v Verb) Revokes() bool { return v == RevokeUser || v == RevokePasswords }
 
-// awaitHeard waits until every node that is seen to run has a revision. It returns those that may lack it, and the last reports
-// about them. A node that reports a revision has acted on the users in it.
-func (s *Server) awaitHeard(ctx context.Context, nodes []*meta.Node, revision meta.Revision) (unheard []*meta.Node, reports map[quorum.NodeID]*report) {
+// awaitHeard waits until every node that is seen to run has a revision. It names those that may lack it.
+// A node that reports a revision has acted on the users in it.
+func (s *Server) awaitHeard(ctx context.Context, nodes []*meta.Node, revision meta.Revision) (names []string) {
 	spreading, cancel := context.WithTimeout(ctx, spreadTimeout)
 	defer cancel()
-	unheard, nodes = slices.Clone(nodes), slices.Clone(nodes)
+	unheard, nodes := slices.Clone(nodes), slices.Clone(nodes)
 	for {
-		reports = s.gather(ctx, nodes)
+		reports := s.gather(ctx, nodes)
 		unheard = slices.DeleteFunc(unheard, func(n *meta.Node) bool { return !mayLack(n, revision, reports) })
 		if !slices.ContainsFunc(unheard, func(n *meta.Node) bool { return seenRunning(n, reports) }) || !wait.For(spreading, lookAgainAfter) {
-			return unheard, reports
+			for _, n := range unheard {
+				names = append(names, n.Name)
+			}
+			slices.Sort(names)
+			return names
 		}
 		nodes = slices.DeleteFunc(nodes, func(asked *meta.Node) bool {
 			r := reports[asked.ID]

@@ -101,7 +101,9 @@ func TestANodeThatWasStoppedNeverTakesARevokedPassword(t *testing.T) {
 	stale, informed := s.Nodes()[0], s.Nodes()[1]
 	leaked, good := s.run("user add olga --role write"), s.run("user add shop --role write")
 	stale.Kill()
-	s.run("user revoke olga")
+	// Nothing says whom it will find when it starts, so it may take the password.
+	_, err := s.Admin(s.ctx, "user", "revoke", "olga")
+	wantError(t, err, "back in touch: "+stale.Name)
 	devcluster.Kill(s.Nodes()[2:]...)
 	informed.Freeze()
 	devtest.Must(t, stale.Start(s.ctx))

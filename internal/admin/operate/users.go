@@ -34,15 +34,13 @@ func (o Operator) makeChange(ctx context.Context, change admin.UserChange, passw
 	if err != nil {
 		return admin.User{}, err
 	}
-	mayRun := slices.DeleteFunc(slices.Clone(after.Unheard), func(name string) bool { return slices.Contains(after.Stopped, name) })
-	switch {
-	case change.Verb.Revokes() && len(mayRun) > 0:
+	switch unheard := strings.Join(after.Unheard, ", "); {
+	case unheard == "":
+	case change.Verb.Revokes():
 		return admin.User{}, fmt.Errorf("the revocation is saved, but these nodes have not confirmed it, and may accept what was revoked until they are back in touch: %s. "+
-			"Reconnect them, or make sure that they are off. There is no need to revoke again", strings.Join(mayRun, ", "))
-	case len(after.Stopped) > 0:
-		o.say("These nodes are stopped, and will hear of it before they let a named user in: %s.", strings.Join(after.Stopped, ", "))
-	case len(after.Unheard) > 0:
-		o.say("These nodes may not have heard, and go by the earlier users until they are back in touch: %s.", strings.Join(after.Unheard, ", "))
+			"Start or reconnect them, or make sure that they stay off. There is no need to revoke again", unheard)
+	default:
+		o.say("These nodes may not have heard, and go by the earlier users until they are back in touch: %s.", unheard)
 	}
 	user, _ := after.Named(change.User.Name)
 	return user, nil

@@ -215,6 +215,41 @@ func TestOnlyTheEndOfAHoldLetsOtherWritesPassTheirLimit(t *testing.T) {
 	}
 }
 
+func TestACancelLetsNoOtherWritePassItsLimit(t *testing.T) {
+	t.Parallel()
+	const each = 20
+	s := startSecured(t, devcluster.Config{Nodes: 1, Ensembles: 1, Credentials: newCredentials(t)})
+	seller := s.seller(devtest.Gateway(t, s.Cluster), "a", "--max-writes 1")
+	for f, form := range []struct {
+		beside string
+		passes bool
+	}{
+		{"CAS.CANCEL a:{x}other#", true},
+		{"EXISTS a:{x}seat#", true},
+		{"SET a:{x}seat# held PX 600000", false},
+		{"CAS.DO a:{x}refused# IFVER a:{x}absent 7", false},
+	} {
+		refused := 0
+		for i := range each {
+			pipe := seller.TxPipeline()
+			for _, line := range []string{"CAS.CANCEL a:{x}r#", form.beside} {
+				var words []any
+				for word := range strings.FieldsSeq(strings.ReplaceAll(line, "#", fmt.Sprint(f*each+i))) {
+					words = append(words, word)
+				}
+				pipe.Do(s.ctx, words...)
+			}
+			if _, err := pipe.Exec(s.ctx); err != redis.Nil {
+				refused++
+				wantError(t, err, "--max-writes")
+			}
+		}
+		if (refused == 0) != form.passes {
+			t.Errorf("%d of %d cancels are refused beside %s", refused, each, form.beside)
+		}
+	}
+}
+
 func TestALimitThatWouldBoundNothingIsRefused(t *testing.T) {
 	t.Parallel()
 	s := startSecured(t, devcluster.Config{Nodes: 1, Ensembles: 1, Credentials: newCredentials(t)})

@@ -139,7 +139,7 @@ var storeBugs = []mutant{
 	{"confirm-held-to-its-share", "a confirm is refused once its client has spent the reserve",
 		[]edit{{"protocol/ensemble", "if endsHold && (", "if false && endsHold && ("}}},
 	{"debtor-makes-holds", "a client fills the cluster with the replies of its confirms",
-		[]edit{{"protocol/ensemble", "return added > 0", "return false"}}},
+		[]edit{{"protocol/ensemble", "p.Keys.EffectOf(changes)&table.AddsHolds != 0", "false"}}},
 	{"any-delete-overdraws", "across slots, a delete overdraws the reserve though it ends no hold",
 		[]edit{{"protocol/marks", "&& ps.Pass.Standing == room.WithinShare", "&& (true || ps.Pass.Standing == room.WithinShare)"}}},
 	{"replies-have-no-owner", "a client counts as new at each leader, and after each restart",

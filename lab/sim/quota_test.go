@@ -253,3 +253,33 @@ func TestAUsersWritesAreSharedAmongTheLeadersThatItUses(t *testing.T) {
 		}
 	})
 }
+
+// Each request ends a hold and makes the next, as a payment with a timed receipt does. Only a chain of them can go on for ever.
+func TestHoldsThatMoveAreLimitedButEveryHoldCanBePaid(t *testing.T) {
+	t.Parallel()
+	const limit, holds = 5, 40
+	for _, form := range []string{
+		"IFEQ {a}%d held DEL {a}%[1]d SET {a}%d held PX 3600000",
+		"IFEQ {a}%d held SET {a}%[1]d sold SET {b}r%[1]d x PX 3600000 SET {a}%d held PX 3600000",
+	} {
+		onStage(t, 3, 3, func(s *story, _ []*node) {
+			s.sellAs("ann", quota.Limits{Writes: 100_000}, "{")
+			for i := range holds {
+				s.require(s.exchange(fmt.Sprintf("SET {a}%d held PX 3600000", i)).outcome == kv.Done, "a hold is refused")
+			}
+			s.limit(quota.Limits{Writes: limit})
+			began, moved := s.now, 0
+			for range 20 * holds {
+				c, goOn := s.coordinate(fmt.Sprintf("CAS.DO {d}%d ", s.rand.Uint32())+fmt.Sprintf(form, moved, moved+holds), 0)
+				goOn(2 * stepsInAll)
+				if result, fate, _ := c.Outcome(); fate == basket.Answered && result.Applied() {
+					moved++
+				} else {
+					s.require(moved >= holds, "only %d of %d holds can be paid", moved, holds)
+				}
+			}
+			allowed := 2*holds + int(limit*(s.now-began+2*time.Second).Seconds())
+			s.require(moved <= allowed, "%d requests have applied, where %d may", moved, allowed)
+		})
+	}
+}

@@ -3,6 +3,7 @@ package ensemble
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -80,7 +81,7 @@ func (b budgeting) admit(tx *kv.Txn) kv.Outcome {
 	for i := range changes {
 		if change := &changes[i]; change.Kind != table.Saved {
 			marked.Bytes += change.Charge()
-		} else if _, lengthens := b.lengthened(tx, change); !lengthens {
+		} else if _, lengthens := b.lengthened(change); !lengthens {
 			saved.Bytes += change.Charge()
 			saved.Lasts = max(saved.Lasts, time.Duration(tx.Left(change.Expiry))*time.Microsecond)
 		}
@@ -104,7 +105,7 @@ func (b budgeting) admit(tx *kv.Txn) kv.Outcome {
 		owner = saved.Client
 	}
 	for i := range changes {
-		if old, lengthens := b.lengthened(tx, &changes[i]); lengthens {
+		if old, lengthens := b.lengthened(&changes[i]); lengthens {
 			changes[i].Value = bytes.Clone(old.Value)
 		} else {
 			changes[i].ChargeReply(purpose, owner)
@@ -114,8 +115,8 @@ func (b budgeting) admit(tx *kv.Txn) kv.Outcome {
 }
 
 // lengthened returns the cancellation that a change only gives a new timer. That needs no room, and stays on the same budget and owner.
-func (b budgeting) lengthened(tx *kv.Txn, change *table.Entry) (old table.Entry, found bool) {
-	if tx.Urgency() != kv.Cancelling || !change.IsCancellation() {
+func (b budgeting) lengthened(change *table.Entry) (old table.Entry, found bool) {
+	if !change.IsCancellation() {
 		return old, false
 	}
 	old, _ = b.lead.peer.Keys.Get(change.Key)
@@ -155,7 +156,7 @@ func (b budgeting) takeReserve(need room.Need, tx *kv.Txn) bool {
 	if endsHold && (need.Bytes <= max(paid, briefReply) || !env.AnyFull.Load() || p.quorumBelow(room.Overfull)) {
 		return shares.Overdraw(env.Now, &env.Budget, need, need.Bytes <= paid)
 	}
-	if tx.Urgency() == kv.Cancelling {
+	if onlyCancels(tx.Changes()) {
 		// Confirms overdraw the share in the room that their holds have freed, so that is no reason to refuse a cancel.
 		// A restart forgets the allowance, and then only the node's margin and the bound on debt remain.
 		if closes = true; env.Budgets.cancels.TakeApart(env.Now, env.Budget.Room, need) {
@@ -165,18 +166,9 @@ func (b budgeting) takeReserve(need room.Need, tx *kv.Txn) bool {
 	return closes && shares.Take(env.Now, &env.Budget, room.Reserve, need)
 }
 
-// addsHolds reports whether a write would make a hold, and leave no fewer than there are. Only such writes can go on for ever.
-func addsHolds(keys *table.Table, changes []table.Entry) bool {
-	added, ended := 0, 0
-	for _, change := range changes {
-		old, _ := keys.Get(change.Key)
-		switch old, change, counts := table.Weighed(old, change); {
-		case !counts || old.IsHold() == change.IsHold():
-		case change.IsHold():
-			added++
-		default:
-			ended++
-		}
-	}
-	return added > 0 && added >= ended
+// onlyCancels reports whether a write stops requests, and gives a client nothing else.
+func onlyCancels(changes []table.Entry) bool {
+	isCancellation := func(e table.Entry) bool { return e.IsCancellation() }
+	givesMore := func(e table.Entry) bool { return !e.IsCancellation() && !e.Deletes() && !table.IsReserved(e.Key) }
+	return slices.ContainsFunc(changes, isCancellation) && !slices.ContainsFunc(changes, givesMore)
 }

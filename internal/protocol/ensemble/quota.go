@@ -56,7 +56,7 @@ func (u limiting) admit(req *kv.Request, tx *kv.Txn) kv.Outcome {
 	if u.account == nil || tx.Urgency() >= kv.Restoring {
 		return kv.Done
 	}
-	if !u.account.MayWrite(u.lead.peer.env.Now) && u.yieldsToRate(tx) {
+	if !u.isWithinRate(tx) {
 		req.Reason = u.account.Refuse(quota.OverWrites)
 		return kv.OverQuota
 	}
@@ -76,10 +76,10 @@ func (u limiting) admit(req *kv.Request, tx *kv.Txn) kv.Outcome {
 }
 
 func (u limiting) purposeOf(tx *kv.Txn) quota.Growth {
-	switch {
-	case u.effectOf(tx)&table.EndsAHold != 0:
+	switch effect := u.effectOf(tx); {
+	case effect&table.EndsAHold != 0:
 		return quota.ForAPayment
-	case addsHolds(&u.lead.peer.Keys, tx.Changes()):
+	case effect&table.AddsHolds != 0:
 		return quota.ForHolds
 	}
 	return quota.ForAnything
@@ -95,20 +95,21 @@ func (u limiting) grows(changes []table.Entry) bool {
 	return p.refusedAt(changes) == room.Full && !p.growsOnlyByUnreservedConfirms(changes)
 }
 
-// yieldsToRate reports whether a write is refused to a user who has made too many.
-func (u limiting) yieldsToRate(tx *kv.Txn) bool {
-	return tx.Urgency() != kv.Cancelling && isRequest(tx) && !u.effectOf(tx).WindsDown()
+// isWithinRate reports whether the user's writes a second allow this one.
+func (u limiting) isWithinRate(tx *kv.Txn) bool {
+	if u.account.MayWrite(u.lead.peer.env.Now) || !isRequest(tx) {
+		return true
+	}
+	effect := u.effectOf(tx)
+	if effect&table.EndsAHold != 0 && !effect.WindsDown() {
+		// It may be a payment that leaves a receipt with a timer, or else a hold that moves from seat to seat without end.
+		return u.account.Borrow(table.LeastHoldUse)
+	}
+	return effect.WindsDown() || effect == 0 && onlyCancels(tx.Changes())
 }
 
 func (u limiting) effectOf(tx *kv.Txn) table.Effect {
-	effect := tx.NotedEffect()
-	for _, change := range tx.Changes() {
-		old, _ := u.lead.peer.Keys.Get(change.Key)
-		if old, change, counts := table.Weighed(old, change); counts {
-			effect |= table.EffectOf(&old, &change)
-		}
-	}
-	return effect
+	return tx.NotedEffect() | u.lead.peer.Keys.EffectOf(tx.Changes())
 }
 
 // isRequest reports whether a write is the one by which a client's request takes effect.

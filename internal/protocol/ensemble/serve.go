@@ -257,7 +257,7 @@ func (l *leadership) admit(w waiter, tx *kv.Txn) kv.Outcome {
 	case env.StalledBytes >= maxWaitingBytes:
 		// A lone peer keeps its lease through a stall, and would fill its memory with timed-out writes.
 		return kv.Overloaded
-	case tx.Pass.Standing == room.InDebt && tx.Urgency() < kv.Restoring && addsHolds(&p.Keys, changes):
+	case tx.Pass.Standing == room.InDebt && tx.Urgency() < kv.Restoring && p.Keys.EffectOf(changes)&table.AddsHolds != 0:
 		return kv.OverBudget
 	}
 	if refusal := p.admitGrowth(tx); refusal != kv.Done || !tx.MadeRecords() {

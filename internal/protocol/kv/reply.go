@@ -64,7 +64,6 @@ func (r Replies) Cancel(request []byte, keep time.Duration) (of table.Fingerprin
 	if earlier, present := r.load(request); present {
 		keep = max(keep, time.Duration(r.Left(earlier.Expiry))*time.Microsecond)
 	}
-	r.Urge(Cancelling)
 	r.save(request, nil, nil, keep)
 	return of, nil, false
 }

@@ -7,8 +7,6 @@ type Urgency uint8
 
 const (
 	Ordinary Urgency = iota
-	// Cancelling is that of CAS.CANCEL, which has an allowance of its own in the reserve.
-	Cancelling
 	// Closing is that of a request that confirms or releases something, in this slot or another.
 	Closing
 	// Restoring is that of a restore, which the budget does not bind.

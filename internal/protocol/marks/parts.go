@@ -60,10 +60,11 @@ func (ps Parts) Mark(since kv.Savepoint, p Proposal) (lasts int64, locked bool) 
 			lasts = min(cmp.Or(lasts, left), left)
 		}
 	}
+	var effects table.Effects
 	for i := range marks {
 		if marks[i].IsWritten() {
 			ps.noteClosing(&marks[i].Base, &marks[i].Intent)
-			ps.NoteEffect(table.EffectOf(&marks[i].Base, &marks[i].Intent))
+			effects.Add(&marks[i].Base, &marks[i].Intent)
 		}
 		if !ps.SpendOnRecord(len(marks[i].Base.Value) + len(marks[i].Intent.Value)) {
 			ps.Refuse(kv.ErrOverspent)
@@ -73,7 +74,7 @@ func (ps Parts) Mark(since kv.Savepoint, p Proposal) (lasts int64, locked bool) 
 		limit(ps.Pools().ReliedOn(marks[i]), 1)
 		limit(marks[i].Intent.Expiry, timeToCommit+2*p.Age)
 	}
-	if p.Lockable != nil && ps.lock(*p.Lockable, marks) {
+	if ps.NoteEffect(effects.Sum()); p.Lockable != nil && ps.lock(*p.Lockable, marks) {
 		return lasts, true
 	}
 	value := codec.AppendBytes(append(make([]byte, 0, 4+len(p.Note)+len(marks)*(2+len(p.Keys[0]))), byte(table.PartForm)), p.Note)

@@ -120,6 +120,11 @@ func (a *Account) IsInDoubt(now mono.Time, ensembles int) bool {
 // MayWrite reports whether the user is within its writes a second.
 func (a *Account) MayWrite(now mono.Time) bool { return a.user.Writes == 0 || a.rate.allows(now) }
 
+// Borrow admits a write beyond those, and reports whether it has. The user may owe one for each hold that it has on this node.
+func (a *Account) Borrow(bytesPerHold int64) bool {
+	return a.rate.borrow(float64(a.held().Timed/bytesPerHold))
+}
+
 // CountWrite is told of each request that changes something, even if it could not have been refused.
 func (a *Account) CountWrite() { a.rate.spend() }
 

@@ -28,6 +28,8 @@ type rate struct {
 	// tokens is between -depth and depth, as of filledAt.
 	tokens   float64
 	filledAt mono.Time
+	// owed is the writes that were borrowed. It falls as fast as the bucket fills, and credit is how high it may rise.
+	owed, credit float64
 }
 
 const (
@@ -75,8 +77,23 @@ func (r *rate) allows(now mono.Time) bool {
 	if now >= r.staleAt {
 		fillRate = max(fillRate, r.evenRate)
 	}
-	r.tokens, r.filledAt = min(r.tokens+fillRate*now.Sub(r.filledAt).Seconds(), r.depth), now
+	earned := fillRate * now.Sub(r.filledAt).Seconds()
+	r.tokens, r.owed, r.filledAt = min(r.tokens+earned, r.depth), max(r.owed-earned, 0), now
 	return r.tokens >= 1
+}
+
+// borrow follows a refusal by allows. The credit counts only if nothing is owed, so what borrowed writes make cannot raise it.
+func (r *rate) borrow(credit float64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.owed == 0 {
+		r.credit = max(credit, r.depth)
+	}
+	if r.owed+1 > r.credit {
+		return false
+	}
+	r.owed++
+	return true
 }
 
 func (r *rate) spend() {

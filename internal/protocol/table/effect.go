@@ -1,6 +1,6 @@
 package table
 
-// Effect sums up what a request does to clients' keys, in all its slots. Those of its changes are joined with |.
+// Effect sums up what a request does to clients' keys, in all its slots. Those of its slots are joined with |.
 type Effect uint8
 
 const (
@@ -8,20 +8,51 @@ const (
 	EndsAHold Effect = 1 << iota
 	closesAKey
 	setsAKey
+	// AddsHolds is that of a slot in which the request makes a hold, and leaves no fewer than there were.
+	AddsHolds
 )
 
-// EffectOf returns that of one change.
-func EffectOf(old, change *Entry) Effect {
-	switch {
-	case EndsHold(old, change):
-		return EndsAHold
-	case Closes(old, change):
-		return closesAKey
-	case change.Deletes():
-		return 0
-	}
-	return setsAKey
+// WindsDown reports whether the request only deletes and gives back, or else ends holds, whatever else it does, and leaves
+// fewer. Each such request uses up something that an earlier one has made, so they cannot go on for ever.
+func (e Effect) WindsDown() bool { return e&(EndsAHold|AddsHolds) == EndsAHold || e == closesAKey }
+
+// Effects works out the Effect in one slot.
+type Effects struct {
+	effect                 Effect
+	holdsAdded, holdsEnded int
 }
 
-// WindsDown reports whether the request confirms or releases a hold, whatever else it does, or only deletes and gives back.
-func (e Effect) WindsDown() bool { return e&EndsAHold != 0 || e == closesAKey }
+// Add counts one change.
+func (s *Effects) Add(old, change *Entry) {
+	switch {
+	case EndsHold(old, change):
+		s.effect |= EndsAHold
+		s.holdsEnded++
+	case Closes(old, change):
+		s.effect |= closesAKey
+	case !change.Deletes():
+		if s.effect |= setsAKey; change.IsHold() && !old.IsHold() {
+			s.holdsAdded++
+		}
+	}
+}
+
+// Sum returns that of all the changes.
+func (s *Effects) Sum() Effect {
+	if s.holdsAdded >= max(s.holdsEnded, 1) {
+		return s.effect | AddsHolds
+	}
+	return s.effect
+}
+
+// EffectOf returns that of some changes, which have yet to be applied.
+func (t *Table) EffectOf(changes []Entry) Effect {
+	var effects Effects
+	for _, change := range changes {
+		old, _ := t.Get(change.Key)
+		if old, change, counts := Weighed(old, change); counts {
+			effects.Add(&old, &change)
+		}
+	}
+	return effects.Sum()
+}

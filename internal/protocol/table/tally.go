@@ -42,6 +42,9 @@ func (t *Table) Recount(limit int) (counted int) {
 	return counted
 }
 
+// LeastHoldUse is less than any hold takes of its owner's memory, unless the cluster was full when that got its timer.
+const LeastHoldUse = (ConfirmBytes + ReplyBytes) * 3 / 2
+
 // useOf returns what an entry takes of its owner's memory, with all that is reserved for it. Saved replies have a budget of their own.
 func useOf(sign int, key, value []byte, expiry Timer, kind Kind) quota.Use {
 	if kind == Saved || IsReserved(key) {

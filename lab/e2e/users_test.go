@@ -172,6 +172,41 @@ func TestAUsersLifeFromAddToRestore(t *testing.T) {
 	wantError(t, err, "NOPERM")
 }
 
+func TestAClaimUnderAUsersPrefixGivesItNoPoolOutside(t *testing.T) {
+	t.Parallel()
+	s := startSecured(t, devcluster.Config{Nodes: 1, Ensembles: 4, Credentials: newCredentials(t)})
+	gateway := devtest.Gateway(t, s.Cluster)
+	house, agent := s.seller(gateway, "house", "--prefix agent:"), s.seller(gateway, "agent", "")
+	for _, owner := range []string{"house", "agent"} {
+		devtest.Must(t, s.do(house, "POOL.SET %s:{gig}floor 1000", owner).Err())
+	}
+	const script = "return(redis.call('PERSIST',KEYS[1]))"
+	for i, form := range []string{
+		"CAS.DO agent:{gig}r# IFVER CLAIM VERSION RESIZE CLAIM 1000",
+		"CAS.DO agent:{elsewhere}r# IFVER CLAIM VERSION RESIZE CLAIM 5000", // The answer must not tell what is left.
+		"CAS.DO agent:{elsewhere}r# IFVER CLAIM VERSION RESIZE CLAIM 1",
+		"CAS.DO agent:{elsewhere}r# PERSIST CLAIM",
+		"PEXPIRE CLAIM 9000000 XX",
+		"CAS.DEL CLAIM VERSION",
+		"EVAL " + script + " 1 CLAIM",
+	} {
+		for _, owner := range []string{"house", "agent"} {
+			id := fmt.Sprint(owner, i)
+			pool, claim := owner+":{gig}floor", "agent:{gig}claim"+id
+			taken, err := s.do(house, "POOL.TAKE %s %s 10 PX 600000", pool, claim).Int64Slice()
+			devtest.Must(t, err)
+			before := s.do(house, "POOL.GET %s", pool).String()
+			line := strings.NewReplacer("#", id, "CLAIM", claim, "VERSION", fmt.Sprint(taken[0])).Replace(form)
+			if err := s.do(agent, "%s", line).Err(); owner == "agent" {
+				devtest.Must(t, err)
+				devtest.Must(t, s.do(house, "POOL.SET %s 2000", pool).Err())
+			} else if wantError(t, err, "none of this user's prefixes"); s.do(house, "POOL.GET %s", pool).String() != before {
+				t.Errorf("%s has changed the pool", line)
+			}
+		}
+	}
+}
+
 func TestAClusterWithoutPasswordsTakesNoUser(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1})

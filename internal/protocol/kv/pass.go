@@ -28,6 +28,8 @@ type Pass struct {
 	Caller uint32
 	// User is the name under which the client has logged in, if it has.
 	User string
+	// Prefixes is nil unless the User is confined to some. The keys that a request names have been checked against them already.
+	Prefixes interface{ Cover(key []byte) bool }
 }
 
 // Covers reports whether the pass is good for keys whose history began in a generation.

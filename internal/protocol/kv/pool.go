@@ -39,6 +39,7 @@ var (
 	errOtherCapacity = errors.New("the pool exists with another capacity than OF gives; use MAX for a limit that may change")
 	errNotClaim      = errors.New("the key is not a claim")
 	errOtherClaim    = errors.New("the claim's key exists, but is not a claim of that amount from that pool")
+	errOthersPool    = errors.New("GUARDED the key is a claim on a pool that starts with none of this user's prefixes, so nothing was changed")
 )
 
 // Sums is how a pool stands.
@@ -177,6 +178,8 @@ func (w Writer) Resize(key []byte, amount int64, limit basket.Limit) bool {
 		ps.block(key, marking)
 	case c.Amount == 0:
 		ps.refuse(errNotClaim)
+	case !ps.reaches(c.Pool):
+		ps.refuse(errOthersPool)
 	case w.terms < Conditional:
 		ps.refuse(errGuardedClaim)
 	case amount == c.Amount:
@@ -193,6 +196,11 @@ func (w Writer) Resize(key []byte, amount int64, limit basket.Limit) bool {
 		ps.replace(old, e)
 	}
 	return true
+}
+
+// reaches reports whether the client may change a pool, as any change of one of its claims does.
+func (ps Pools) reaches(pool []byte) bool {
+	return ps.Pass.Prefixes == nil || ps.Pass.Prefixes.Cover(pool)
 }
 
 // SkipSums leaves the pools as they are when a command changes a claim. It is for one change that will be rolled back.

@@ -104,6 +104,8 @@ func (w Writer) write(e table.Entry) {
 		}
 	case old.Form() != table.ClaimForm:
 		tx.refuse(errReplyKey)
+	case !(Pools{tx}).reaches(table.ReadClaim(old).Pool):
+		tx.refuse(errOthersPool)
 	case w.terms < Retiming:
 		tx.refuse(errGuardedClaim)
 	case e.Deletes():

@@ -13,6 +13,8 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 func (w *world) changeUser(name string, change root.UserChange) root.Command {
@@ -282,4 +284,39 @@ func TestHoldsThatMoveAreLimitedButEveryHoldCanBePaid(t *testing.T) {
 			s.require(moved <= allowed, "%d requests have applied, where %d may", moved, allowed)
 		})
 	}
+}
+
+// transaction runs some commands as EXEC does.
+type transaction []string
+
+func (lines transaction) Run(tx *kv.Txn) {
+	var body command.Transaction
+	for _, line := range lines {
+		body.Calls = append(body.Calls, callOf(wordsOf(line)))
+	}
+	wire.Encode(true, func(out *wire.Output) { body.Exec(tx, out) })
+}
+
+func TestACancelPassesTheLimitOfWritesOnlyByItself(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		s.sellAs("ann", quota.Limits{Writes: 1}, "{")
+		s.storeUntilRefused("SET {b}%d VALUE")
+		for i, c := range []struct {
+			beside string
+			want   kv.Outcome
+		}{
+			{"CAS.CANCEL {b}other", kv.Done},
+			{"SET {b}seat held PX 600000", kv.OverQuota},
+			{"CAS.DO {b}refused IFVER {b}absent 7", kv.OverQuota},
+		} {
+			var got []kv.Outcome
+			n, op := s.leader(0), transaction{fmt.Sprint("CAS.CANCEL {b}r", i), c.beside}
+			n.step(func() {
+				n.takeOn(0, &kv.Request{Op: op, Pass: kv.Pass{User: s.user}, Finish: func(o kv.Outcome, _ quorum.NodeID) { got = append(got, o) }})
+			})
+			s.await("the transaction has ended", func() bool { return len(got) > 0 })
+			s.require(got[0] == c.want, "a cancel beside %s is %s", c.beside, outcomeNames[got[0]])
+		}
+	})
 }

@@ -69,6 +69,18 @@ func TestPrefixesHoldOnEveryWayToAKey(t *testing.T) {
 	}
 }
 
+func TestPrefixesHoldOnAClaimsPool(t *testing.T) {
+	t.Parallel()
+	cfg, _ := withUsers()
+	start(t, cfg).dial().script(`
+		AUTH bob x => OK
+		POOL.TAKE {a}bob {a}ann:1 2 OF 9 PX 600000 => [...
+		POOL.TAKE {a}ann:pool {a}ann:2 2 OF 9 PX 600000 => [...
+		AUTH ann x => OK
+		PERSIST {a}ann:1 => GUARDED the key is a claim on a pool that starts with none...
+		PERSIST {a}ann:2 => 1`)
+}
+
 func TestPrefixesHoldOnWhatAGatewayServesItself(t *testing.T) {
 	t.Parallel()
 	_, grants := withUsers()

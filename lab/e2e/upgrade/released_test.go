@@ -18,16 +18,12 @@ import (
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
-// released has the commit of each release before 0.5. Building them needs the repository's history.
-var released = map[string]string{"0.1.0": "47501fc", "0.2.0": "89a749d", "0.3.0": "80ef626b", "0.4.0": "7d5a5695"}
+// released has the releases that are left by one planned stop.
+var released = []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"}
 
 func buildRelease(t *testing.T, release string) build {
-	dir := t.TempDir()
-	const script = `git -C ../../.. archive "$0" | tar -x -C "$1" && go build -C "$1" -trimpath -buildvcs=false -pgo=off ./cmd/tutti`
-	if out, err := exec.CommandContext(t.Context(), "sh", "-c", script, released[release], dir).CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return func(testing.TB) string { return filepath.Join(dir, "tutti") }
+	binary := devtest.Release(t, release)
+	return func(testing.TB) string { return binary }
 }
 
 // older is a cluster that an older release has founded.
@@ -44,7 +40,7 @@ type older struct {
 
 func eachRelease(t *testing.T, test func(t *testing.T, o *older)) {
 	t.Parallel()
-	for release := range released {
+	for _, release := range released {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			was := buildRelease(t, release)
@@ -250,7 +246,7 @@ func TestNodesThatMissedThePlannedStopHarmNothing(t *testing.T) {
 
 func TestAnOlderReleaseOpensAnInterruptedMigrationWholeOrRefusesIt(t *testing.T) {
 	// The samples' ports are also those of the test that opens them, so this one does not run beside it.
-	for release := range released {
+	for _, release := range released {
 		t.Run(release, func(t *testing.T) {
 			files, _ := openSample(t, "testdata/"+release+".zip")
 			was, opened := buildRelease(t, release)(t), 0

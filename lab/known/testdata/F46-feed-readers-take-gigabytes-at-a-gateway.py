@@ -1,0 +1,45 @@
+"""600 consumers of one group start on a backlog of 60 MB, and give no COUNT. The gateway's memory should stay near 1 GiB and 256 KiB a connection.
+CONTROL=1 has the same connections read as many bytes with MGET."""
+from lib import *
+
+threading.excepthook = lambda _: None  # the gateway closes some connections of the control
+
+
+def main() -> tuple[int, str]:
+    c = Cluster("abcde", 16)
+    g = c.gateway(6400)
+    r = Resp(6400)
+    c.must("feed", "add", "docs", "--prefix", "doc:", "--max-memory", "200MiB")
+    r("XGROUP", "CREATE", "feed:docs", "g", "$")
+    for at in range(0, 60000, 500):
+        r.many([("SET", f"doc:{{{i % 100}}}:{i}", "v" * 1000) for i in range(at, at + 500)])
+    r("SET", "big", "v" * 10**6)
+    rss = lambda what="VmRSS": int(find(what + r":\s+(\d+)", open(f"/proc/{g.pid}/status").read())[1]) >> 10
+    got: dict[Any, Any]
+    before, got, go = rss(), {}, threading.Event()
+
+    def consume(n: int, r: Resp) -> None:
+        go.wait()
+        while time.time() < end:
+            if env("CONTROL", 0):
+                reply = r("MGET", *["big"] * 8)
+            else:
+                reply = r("XREADGROUP", "GROUP", "g", f"c{n}", "BLOCK", 1000, "STREAMS", "feed:docs", ">")
+            what = str(reply)[:50] if isinstance(reply, Exception) else "data" if reply else "null"
+            got[what] = got.get(what, 0) + 1
+            if what == "data" and not env("CONTROL", 0):
+                r("XACK", "feed:docs", "g", *[e[0] for e in reply[0][1]])
+            if isinstance(reply, Exception):
+                time.sleep(0.1)
+
+    for n, one in enumerate([Resp(6400) for _ in range(600)]):
+        threading.Thread(target=consume, args=(n, one), daemon=True).start()
+    end = time.time() + 8
+    go.set()
+    time.sleep(10)
+    peak = rss("VmHWM")
+    say("replies:", dict(got))
+    return int(peak > 1024 + 600 // 4 + 100), f"the gateway went from {before} MiB to {peak} MiB"
+
+
+finish(main)

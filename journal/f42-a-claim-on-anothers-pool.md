@@ -12,6 +12,6 @@ Refusing only growth was the other choice. But `PERSIST` turns the house's held 
 
 The error is `GUARDED`, and not `NOPERM`, because it is found while the request runs. `GUARDED` undoes a whole transaction and is saved as a request's reply, and the gateways of 0.5.0 treat it so too.
 
-**Test.** `e2e.TestAClaimUnderAUsersPrefixGivesItNoPoolOutside`. Its script at first still passed, since a [draft](f01-a-cancel-beside-a-script.md) did not copy its request's pass.
+**Test.** `e2e.TestAClaimUnderAUsersPrefixGivesItNoPoolOutside`. A first fix added the prefixes at each read and each write, and a script still got through, since it reads by a third way. They are now put into the connection's pass at its login.
 
 **Cost.** A user that is to confirm or release such claims needs the pool's key among its prefixes.

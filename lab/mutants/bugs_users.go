@@ -35,7 +35,7 @@ var userBugs = []mutant{
 	{"quota-credit-grows-by-borrowing", "holds that were made beyond the limit earn more credit",
 		[]edit{{"protocol/quota", "if r.owed == 0 {", "if true {"}}},
 	{"users-claim-reaches-any-pool", "a user changes a pool outside its prefixes through a claim inside them",
-		[]edit{{"redis/resp", "pass.Prefixes = &s.identity.grant.Prefixes", ""}}},
+		[]edit{{"redis/resp", "c.local.tx.Pass.Prefixes = c.identity.prefixes", ""}}},
 	{"quota-largest-loses-its-holds", "a flood's growth gets a larger seller's holds refused",
 		[]edit{{"protocol/quota", "held.Timed/timedPerFree <= free", "held.all()/timedPerFree <= free"}}},
 	{"quota-writes-for-each-node", "each leader allows a user all of its writes a second",

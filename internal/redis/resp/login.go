@@ -94,9 +94,13 @@ func (v *visit) shakeHands(c *conn) {
 	}
 }
 
-// setRole gives the connection a role, and begins or ends its visit to match.
+// setRole gives the connection a role, with the prefixes of its identity, and begins or ends its visit to match.
 func (c *conn) setRole(role auth.Role) {
-	c.role = role
+	if c.role = role; c.local != nil {
+		if c.local.tx.Pass.Prefixes = nil; c.identity.confined() {
+			c.local.tx.Pass.Prefixes = c.identity.prefixes
+		}
+	}
 	if (role == auth.None) == (c.visit != nil) {
 		return
 	}

@@ -115,8 +115,7 @@ func (l *local) try(slot int, body command.Body, writes bool) (done bool, err *w
 // read runs the operation in hand, and reports whether that settled it.
 func (l *local) read(slot int) bool {
 	c := l.conn
-	l.tx.Hints = c.parsed.hints
-	c.showRights(&l.tx.Pass)
+	l.tx.Hints, l.tx.Pass.OnlyReads = c.parsed.hints, c.role < auth.Write
 	done := c.server.Backend.Read(slot, &l.tx, &c.op)
 	l.tx.Hints = nil // Their keys lie in the input buffer.
 	return done
@@ -137,8 +136,7 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	s = l.warming.take(len(l.unsent) > 0)
 	s.fill(c, j)
 	s.Pass = l.tx.Pass
-	s.Pass.Waits = c.terms.waits
-	c.showRights(&s.Pass)
+	s.Pass.Waits, s.Pass.OnlyReads = c.terms.waits, c.role < auth.Write
 	identify(&s.Pass, c.chargedAs)
 	s.op.plenty = c.server.plenty.hintFor(j.body)
 	s.cost += l.likelyReply

@@ -6,7 +6,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/brightgate/tutti/internal/base/fair"
-	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
@@ -18,12 +17,5 @@ func identify(pass *kv.Pass, id fair.ClientID) {
 	pass.Client = max(uint32(xxh3.Hash(address[:])), 1)
 	if id.User != "" {
 		pass.Client, pass.Caller = max(uint32(xxh3.HashString(id.User)), 1), cmp.Or(pass.Caller, pass.Client)
-	}
-}
-
-// showRights tells a transaction what the connection's user may do.
-func (s *session) showRights(pass *kv.Pass) {
-	if pass.OnlyReads, pass.Prefixes = s.role < auth.Write, nil; s.identity.confined() {
-		pass.Prefixes = &s.identity.grant.Prefixes
 	}
 }

@@ -61,7 +61,7 @@ func (o *older) orderUntil(over context.Context, door *redis.Client) (paid int) 
 func (o *older) salesInFeed(door *redis.Client, group string) int {
 	sold := map[any]bool{}
 	for {
-		streams, err := door.XReadGroup(o.ctx(), &redis.XReadGroupArgs{Group: group, Consumer: "c", Streams: []string{"sales", ">"}, Count: 1000, Block: 2 * time.Second}).Result()
+		streams, err := door.XReadGroup(o.ctx(), &redis.XReadGroupArgs{Group: group, Consumer: "c", Streams: []string{"feed:sales", ">"}, Count: 1000, Block: 2 * time.Second}).Result()
 		if err == redis.Nil {
 			return len(sold)
 		}
@@ -70,7 +70,7 @@ func (o *older) salesInFeed(door *redis.Client, group string) int {
 			if entry.Values["value"] == "sold" {
 				sold[entry.Values["key"]] = true
 			}
-			devtest.Must(o.t, door.XAck(o.ctx(), "sales", group, entry.ID).Err())
+			devtest.Must(o.t, door.XAck(o.ctx(), "feed:sales", group, entry.ID).Err())
 		}
 	}
 }
@@ -85,7 +85,7 @@ func TestThePreviousReleaseUpgradesNodeByNodeUnderASale(t *testing.T) {
 	o.found("init", "--ensembles", "8", "--lease", "2s") // The long lease keeps a busy machine from looking like a frozen one.
 	newDoor, oldDoor := o.awaitUpgrade("--healthy"), o.gateway()
 	o.succeeds(was, "feed", "add", "sales", "--prefix", "gig:", "--max-memory", "64MiB")
-	for _, line := range []string{"POOL.SET gig:{floor} 1000000", "XGROUP CREATE sales old 0", "XGROUP CREATE sales new 0"} {
+	for _, line := range []string{"POOL.SET gig:{floor} 1000000", "XGROUP CREATE feed:sales old 0", "XGROUP CREATE feed:sales new 0"} {
 		ask(t, oldDoor, words(line))
 	}
 

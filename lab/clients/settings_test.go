@@ -70,7 +70,7 @@ func TestWithItsListedSettingsNoLibrarySendsAWriteTwiceOrLate(t *testing.T) {
 }
 
 // The reply to a bare extension is lost. The hold is confirmed while the library connects again.
-func TestLimitALateExtensionPutsATimerOnASaleThatIsNotGuarded(t *testing.T) {
+func TestKnownK3ALateExtensionPutsATimerOnASaleThatIsNotGuarded(t *testing.T) {
 	t.Parallel()
 	gateway := startStubs(t, 1)[0].gateway(t)
 	ctx, path, other := devtest.Context(t), newBrittlePath(t, gateway), dialRaw(t, gateway)
@@ -86,7 +86,7 @@ func TestLimitALateExtensionPutsATimerOnASaleThatIsNotGuarded(t *testing.T) {
 	if left := c.PTTL(ctx, "seat").Val(); c.Get(ctx, "seat").Val() == "sold" && left > 0 {
 		wrong = fmt.Errorf("the sale ends in %v", left)
 	}
-	knownbug.Limit(t, wrong)
+	knownbug.Expect(t, "K3", wrong)
 }
 
 // go-redis looks for these words anywhere in an error, and some errors quote what a fan may have typed.

@@ -122,7 +122,7 @@ func (a *Account) MayWrite(now mono.Time) bool { return a.user.Writes == 0 || a.
 
 // Borrow admits a write beyond those, and reports whether it has. The user may owe one for each hold that it has on this node.
 func (a *Account) Borrow(bytesPerHold int64) bool {
-	return a.rate.borrow(float64(a.held().Timed/bytesPerHold))
+	return a.rate.borrow(float64(a.held().Timed / bytesPerHold))
 }
 
 // CountWrite is told of each request that changes something, even if it could not have been refused.

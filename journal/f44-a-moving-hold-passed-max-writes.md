@@ -21,6 +21,6 @@ No single request shows whether it is a payment or a link of a chain. What diffe
 
 A vote's summary of its slot gains one bit. The coordinators of 0.5.0 join those summaries without looking, so they pass it on, and a home of 0.5.0 ignores it.
 
-**Test.** `sim.TestHoldsThatMoveAreLimitedButEveryHoldCanBePaid`, with the planted bugs `quota-lifted-by-a-move` and `quota-credit-grows-by-borrowing`.
+**Test.** `sim.TestHoldsThatMoveAreLimitedButEveryHoldCanBePaid`, with the planted bugs `quota-lifted-by-a-move` and `quota-credit-grows-by-borrowing`. The independent test's run now gets 624 requests through in 6 s. That is over the 413, since each of five nodes lends for all 40 holds, once.
 
 **Cost, and what is left.** In a cluster of several cells, a payment's home may have few of the user's holds. Payments with timed receipts then get only the limit's rate there, though ahead of new holds. One admitted request may still make many holds, and each of those pays for one exempt request.

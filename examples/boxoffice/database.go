@@ -158,9 +158,10 @@ func createSchema(ctx context.Context, db *sql.DB, schema string) error {
 }
 
 // record puts a sale in orders, or else in refused_orders. It is safe to repeat.
+// A repeat writes the row again. The first commit may show before a standby has it, and only a write waits for that.
 func record(ctx context.Context, db *sql.DB, sale Sale) error {
 	row := []any{sale.Order, sale.Customer, strings.Join(sale.Seats, " "), sale.Price}
-	_, err := db.ExecContext(ctx, `INSERT INTO orders (id, customer, seats, price) VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO NOTHING`, row...)
+	_, err := db.ExecContext(ctx, `INSERT INTO orders (id, customer, seats, price) VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO UPDATE SET id = excluded.id`, row...)
 	if err == nil {
 		return nil
 	}
@@ -172,7 +173,7 @@ func record(ctx context.Context, db *sql.DB, sale Sale) error {
 		"The order goes to the table refused_orders, and a person must settle it. Does this database belong to another cluster?",
 		sale.Order, sale.Customer, clash)
 	_, err = db.ExecContext(ctx,
-		`INSERT INTO refused_orders (id, customer, seats, price, reason) VALUES ($1, $2, $3, $4, $5) ON CONFLICT (id) DO NOTHING`,
+		`INSERT INTO refused_orders (id, customer, seats, price, reason) VALUES ($1, $2, $3, $4, $5) ON CONFLICT (id) DO UPDATE SET id = excluded.id`,
 		append(row, clash)...)
 	return err
 }

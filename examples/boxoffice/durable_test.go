@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -40,6 +41,33 @@ func TestASaleOutlastsACrashOfAPostgresThatCommitsLazily(t *testing.T) {
 	crash()
 	if recorded, _, err := countOrders(ctx, db); recorded != 1 {
 		t.Errorf("%d orders are left: %v", recorded, err)
+	}
+}
+
+// PostgreSQL commits, and then waits for its standby. If that wait is broken off, the row is there, but only on the primary.
+func TestARepeatedSaleWaitsForTheStandbyToo(t *testing.T) {
+	ctx, server := t.Context(), startPostgres(t)
+	db, err := openDatabase(ctx, server.url, "")
+	must(t, err)
+	defer db.Close()
+	sales := []Sale{{"first", "ann", []string{"{A}:1"}, 1}, {"refused", "bob", []string{"{A}:1"}, 1}}
+	for _, sale := range sales {
+		must(t, record(ctx, db, sale))
+	}
+	_, err = db.Exec("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+	must(t, err)
+	_ = server.end(syscall.SIGQUIT)
+	server.start()
+	eventually(t, db.Ping)
+	recordBriefly := func(sale Sale) error {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		return record(ctx, db, sale)
+	}
+	for _, sale := range sales {
+		if recordBriefly(sale) == nil {
+			t.Errorf("order %q counts as durable, and no standby has been asked", sale.Order)
+		}
 	}
 }
 

@@ -17,6 +17,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [f21](f21-rueidis-repeats-a-transaction.md), [f22](f22-cluster-clients-split-commands.md), [f81](f81-a-nameless-ioredis-cluster.md), [f83](f83-the-timeout-of-valkey-glide.md) | libraries that repeated or split commands, hung, or gave up early |
 | [f41](f41-a-revoked-password-after-success.md), [f42](f42-a-claim-on-anothers-pool.md) | why `revoke` passes over no stopped node; rights to a claim's pool |
 | [f43](f43-a-cancel-lifted-max-writes.md), [f44](f44-a-moving-hold-passed-max-writes.md) | which writes may pass `--max-writes`, and how a payment is told from an endless chain |
+| [f110](f110-a-repeated-insert-waited-for-no-standby.md) | why a repeated insert must write |
 
 | Release 0.5.0 | |
 |---|---|

@@ -43,7 +43,8 @@ func (c *Client) Once(ctx context.Context, r Request, args ...string) (any, erro
 }
 
 // Basket is checks and writes that apply all together or not at all. Their keys may be in up to 64 slots. The checks
-// see the state before it, and the writes run in order. Each method adds one clause. The zero Basket is empty.
+// see the state before it, and the writes run in order. It changes a guarded key only if it checks that key, or if that is a
+// claim, any key that it writes. Each method adds one clause. The zero Basket is empty.
 type Basket struct{ words []string }
 
 func (b *Basket) add(words ...string) *Basket {

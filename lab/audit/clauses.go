@@ -92,7 +92,7 @@ func savedReplies(s *story) {
 		c.says("[1 1 1 2]", "MGET a b c {g0}a")
 	}
 	c.ids = "P136"
-	for _, command := range []string{"DEL c a", "MSET c 2 {g0}a 9", "PEXPIRE b 1", "ONCE {b}r DEL b", "CAS.DO r3 IFEQ c 1 DEL a"} {
+	for _, command := range []string{"DEL c a", "MSET c 2 {g0}a 9", "PEXPIRE b 1", "ONCE {b}r DEL b", "CAS.DO r3 IFEQ c 1 DEL a", "CAS.DO r4 IFEQ c 1 DEL c DEL a"} {
 		c.says("GUARDED", "%s", command)
 		c.says("[1 1 1 2]", "MGET a b c {g0}a")
 	}
@@ -116,7 +116,7 @@ func fullBaskets(s *story) {
 		if i%2 == 0 {
 			c.says("[1 ...", "CAS.DO end%d IFEQ a%[1]d held IFEQ b%[1]d held SET a%[1]d %[2]s SET b%[1]d %[2]s PERSIST {floor}%[1]d", i, strings.Repeat("s", 250))
 		} else {
-			c.says("[1 0 0 0]", "CAS.DO end%d IFEQ a%[1]d held DEL a%[1]d DEL b%[1]d DEL {floor}%[1]d", i)
+			c.says("[1 0 0 0]", "CAS.DO end%d IFEQ a%[1]d held IFEQ b%[1]d held DEL a%[1]d DEL b%[1]d DEL {floor}%[1]d", i)
 		}
 	}
 	flood := func(addresses int) {

@@ -153,14 +153,17 @@ func (s *stallState) write(t turn, renew bool) (failed []int64) {
 	return failed
 }
 
-// bars reports whether a move would change a guarded key without naming the version or the value of a key that it writes.
+// bars reports whether a move would change a guarded key without naming its version or its value. For a claim, any key that it writes will do.
 func (s *stallState) bars(t turn) bool {
-	conditional := slices.ContainsFunc(t.clauses, func(check clause) bool {
-		return (check.verb == "IFEQ" || check.verb == "IFVER" && check.n != 0) && slices.ContainsFunc(t.clauses, func(c clause) bool { return c.writes() && c.key == check.key })
-	})
-	return !conditional && slices.ContainsFunc(t.clauses, func(c clause) bool {
+	isChecked := func(c clause) bool {
+		return c.writes() && slices.ContainsFunc(t.clauses, func(check clause) bool {
+			return check.key == c.key && (check.verb == "IFEQ" || check.verb == "IFVER" && check.n != 0)
+		})
+	}
+	return slices.ContainsFunc(t.clauses, func(c clause) bool {
 		harmless := c.verb == "TAKE" || c.verb == "PERSIST" && (c.key >= firstClaim || s.k[c.key].lo == 0)
-		return c.writes() && s.k[c.key].guarded && !harmless
+		unlocked := isChecked(c) || c.key >= firstClaim && slices.ContainsFunc(t.clauses, isChecked)
+		return c.writes() && s.k[c.key].guarded && !harmless && !unlocked
 	})
 }
 

@@ -40,7 +40,8 @@ func storedMarks() []byte {
 		marks.PartsOf(tx).Mark(kv.Savepoint{}, marks.Proposal{ID: []byte("id"), Keys: [][]byte{[]byte("absent")}})
 	})
 	for _, clauses := range []string{"SET seat ann", "IFEQ dated ann DEL seat", "PERSIST dated", "TAKE pool claim 2", "DEL claim TAKE pool claim 2"} {
-		r, _, err := basket.ParseAny(bytes.Fields([]byte("CAS.DO request " + clauses)))
+		checked := strings.Replace(clauses, "DEL seat", "IFEQ seat ann DEL seat", 1) // The samples are named by the other clauses.
+		r, _, err := basket.ParseAny(bytes.Fields([]byte("CAS.DO request " + checked)))
 		if err != nil {
 			panic(err)
 		}

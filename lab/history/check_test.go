@@ -79,6 +79,10 @@ func TestCheck(t *testing.T) {
 			op(0, 1, Done, cas("a", 0, "ann")).guarding(),
 			op(2, 3, Done, Access{Key: "a", If: ValueIs, IfValue: "ann", Then: Set, Value: "sold"}), op(4, 5, Done, del("a")),
 		}, broken: []string{GuardsHold}},
+		"a delete of a sale beside a check of another key": {ops: []*Op{
+			op(0, 1, Done, cas("a", 0, "ann"), cas("b", 0, "open")).guarding(),
+			op(2, 3, Done, Access{Key: "b", If: ValueIs, IfValue: "open", Then: Delete}, del("a")).guarding(),
+		}, broken: []string{GuardsHold}},
 		"a blind write after a refund": {ops: []*Op{
 			op(0, 1, Done, cas("a", 0, "ann")).guarding(),
 			op(2, 3, Done, Access{Key: "a", If: ValueIs, IfValue: "ann", Then: Delete}), op(4, 5, Done, set("a", "x")), op(6, 7, Done, del("a")),

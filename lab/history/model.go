@@ -215,7 +215,7 @@ func (r rules) run(s state, op *Op) bool {
 		}
 		if op.Outcome == Refused {
 			canFail = canFail || a.Blamed == blames && (c.canFail(a) || r.canLack(s, a, op))
-		} else if !c.satisfy(a) || c.needsCondition(a) && !r.blindWritesPass && !op.conditional() || !r.change(s, c, a, op) {
+		} else if !c.satisfy(a) || c.needsCondition(a) && !r.blindWritesPass && !op.unlocks(*a, c.pool != "") || !r.change(s, c, a, op) {
 			return false
 		} else if op.Guards && a.Then != Nothing && c.present {
 			c.guarded = true

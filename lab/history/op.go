@@ -182,11 +182,14 @@ func (op *Op) Writes() bool {
 	return slices.ContainsFunc(op.Keys, func(a Access) bool { return a.Then != Nothing })
 }
 
-// conditional reports whether the request names the version of a key that it writes, or the value of one that is no claim.
-func (op *Op) conditional() bool {
-	return slices.ContainsFunc(op.Keys, func(a Access) bool {
-		return a.Then != Nothing && a.If != Present && a.needsPresent() && !a.checksAmount()
-	})
+// unlocks reports whether the request may change a guarded key by one of its accesses. A claim needs a condition on any of them.
+func (op *Op) unlocks(a Access, isClaim bool) bool {
+	return a.isConditional() || isClaim && slices.ContainsFunc(op.Keys, Access.isConditional)
+}
+
+// isConditional reports whether the access writes a key, and names its version, or its value unless it is a claim.
+func (a Access) isConditional() bool {
+	return a.Then != Nothing && a.If != Present && a.needsPresent() && !a.checksAmount()
 }
 
 func (a Access) checksAmount() bool { return a.If == ValueIs && a.IsClaim }

@@ -9,11 +9,13 @@ import (
 // those are requests that were not applied, which a store could say of any.
 func checkRefusals(sends []*Op, allGuardedFrom time.Duration) Verdict {
 	guarded, cancelled := earliest{}, earliest{}
+	claims := map[string]bool{}
 	for _, op := range sends {
 		if op.Cancels {
 			cancelled.note(op.Request, op.Start)
 		}
 		for _, a := range op.Keys {
+			claims[a.Key] = claims[a.Key] || a.Then == Claim
 			if op.Guards && op.mayApply() && a.Then != Nothing && a.Then != Delete {
 				guarded.note(a.Key, op.Start)
 			}
@@ -27,10 +29,12 @@ func checkRefusals(sends []*Op, allGuardedFrom time.Duration) Verdict {
 			}
 		}
 		if op.Barred {
-			// A condition covers all of a request that Guards. In a transaction it covers only its own command.
 			all := allGuardedFrom != 0 && allGuardedFrom <= op.End
-			barred := func(a Access) bool { return (op.Blind || a.overwritesBlindly()) && (all || guarded.by(a.Key, op.End)) }
-			if v.Checked++; op.Guards && op.conditional() || !slices.ContainsFunc(op.Keys, barred) {
+			barred := func(a Access) bool {
+				// A condition covers the claims of a request that Guards. In a transaction it covers only its own command.
+				return (op.Blind || a.overwritesBlindly()) && !(op.Guards && op.unlocks(a, claims[a.Key])) && (all || guarded.by(a.Key, op.End))
+			}
+			if v.Checked++; !slices.ContainsFunc(op.Keys, barred) {
 				v.Fail("%v is no blind write of a key that can have been guarded", op)
 			}
 		}

@@ -110,7 +110,7 @@ type Name struct {
 
 // Terms is what all of a request's clauses have to do with guarded keys. It is zero for a command on several keys.
 type Terms struct {
-	// Conditional lets them change guarded keys. It is set if one of them names the version or the value of a key that another writes.
+	// Conditional lets them change claims, and the guarded keys that they check. It is set if one of them names the version or the value of a key that another writes.
 	// Only that key's slot can tell that it is a claim, whose value does not count. Its Vote says so.
 	Conditional bool
 	// Guards makes the keys that they write guarded.

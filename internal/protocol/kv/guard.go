@@ -18,14 +18,16 @@ const (
 	Blind Terms = iota
 	// Retiming is for a write that takes a timer away, or changes one that runs. It is enough for a claim, whose sale it cannot undo.
 	Retiming
-	// Conditional is for a request that has named the version of a key that it writes, or the value of one that is no claim.
+	// Accompanying is for a request that is Conditional for another key. It is enough for a claim, which an order changes beside its seats.
+	Accompanying
+	// Conditional is for a request that has named the version of this very key, or its value unless it is a claim.
 	Conditional
 )
 
 // The first word of these errors is their code.
 var (
 	errGuardedKey = errors.New("GUARDED the key is guarded, so nothing was changed; use CAS.SET or CAS.DEL with its version, SET IFEQ or DELIFEQ " +
-		"with its value, or a CAS.DO that has IFEQ or a nonzero IFVER on a key that it writes; IFEQ on a claim does not count")
+		"with its value, or a CAS.DO that has IFEQ or IFVER on this very key")
 	errGuardedClaim = errors.New("GUARDED the key is a claim, so nothing was changed; use PERSIST, PEXPIRE with XX, CAS.DEL with its version, " +
 		"or a CAS.DO that has IFEQ or a nonzero IFVER on a key that it writes; IFEQ on a claim does not count, since a sale leaves its value as it is")
 )

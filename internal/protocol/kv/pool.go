@@ -180,7 +180,7 @@ func (w Writer) Resize(key []byte, amount int64, limit basket.Limit) bool {
 		ps.refuse(errNotClaim)
 	case !ps.reaches(c.Pool):
 		ps.refuse(errOthersPool)
-	case w.terms < Conditional:
+	case w.terms < Accompanying:
 		ps.refuse(errGuardedClaim)
 	case amount == c.Amount:
 		ps.replace(old, e)

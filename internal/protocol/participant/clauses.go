@@ -76,10 +76,12 @@ func run(tx *kv.Txn, terms basket.Terms, clauses []basket.Clause) (result basket
 	}
 	defer kv.Pools{Txn: tx}.Unpin()
 	before, unmet := tx.Save(), tx.TakeRefusal()
-	// A failed check is the answer even if a write of the same guarded key comes before it.
-	conditional := terms.Conditional || passed < len(clauses)
 	for i := range clauses {
-		ok, err := i < passed && apply(tx, &clauses[i], termsOf(clauses[:i+1], conditional), &result), tx.TakeRefusal()
+		on := kv.Conditional // A failed check is the answer even if a write of a guarded key comes before it.
+		if passed == len(clauses) {
+			on = termsOf(clauses, i, terms.Conditional)
+		}
+		ok, err := i < passed && apply(tx, &clauses[i], on, &result), tx.TakeRefusal()
 		if i == passed {
 			err = unmet
 		}
@@ -125,15 +127,23 @@ func holds(tx *kv.Txn, c *basket.Clause) bool {
 	return true
 }
 
-// termsOf returns those of the last of some clauses. A claim that an earlier one has taken is the request's own.
-func termsOf(clauses []basket.Clause, conditional bool) kv.Terms {
-	c := &clauses[len(clauses)-1]
-	for i := 0; i < len(clauses)-1 && !conditional && c.Verb.Writes() && c.Verb != basket.Take; i++ {
-		conditional = clauses[i].Verb == basket.Take && bytes.Equal(clauses[i].Key, c.Key)
+// termsOf returns those of one of a slot's clauses, whose checks all hold. A key's check is in its own slot, so its sender has no say in that.
+func termsOf(clauses []basket.Clause, i int, conditional bool) kv.Terms {
+	c := &clauses[i]
+	has := func(clauses []basket.Clause, verb basket.Verb) bool {
+		for j := range clauses {
+			if clauses[j].Verb == verb && bytes.Equal(clauses[j].Key, c.Key) {
+				return true
+			}
+		}
+		return false
 	}
 	switch {
-	case conditional:
+	case !c.Verb.Writes() || c.Verb == basket.Take:
+	case conditional && (has(clauses, basket.IfEqual) || has(clauses, basket.IfVersion)):
 		return kv.Conditional
+	case conditional || has(clauses[:i], basket.Take): // A claim that an earlier clause has taken is the request's own.
+		return kv.Accompanying
 	case c.Verb == basket.Persist:
 		return kv.Retiming
 	}

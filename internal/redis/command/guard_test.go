@@ -101,9 +101,19 @@ func TestGuards(t *testing.T) {
 			MSETNX a x b x => :0
 			PERSIST a => :0
 			PEXPIRE a 5 XX => :0
-			GETEX a => sold
-			COPY a b => :1
-			DEL b => :1`,
+			GETEX a => sold`,
+		"a copy has the guard of its source": `
+			CAS.DO r SET sold ann SET held bob PX 900 RESERVE 100
+			SET plain cy
+			COPY sold a => :1
+			COPY held b => :1
+			COPY plain c => :1
+			COPY sold plain REPLACE => :1
+			DEL a => -GUARDED
+			PERSIST b => -GUARDED
+			DEL plain => -GUARDED
+			COPY sold c => :0
+			DEL c => :1`,
 		"locks, counters and pools get no guard": `
 			SET lock me NX PX 900 => +OK
 			SET lock me IFEQ me PX 900 => +OK
@@ -112,14 +122,15 @@ func TestGuards(t *testing.T) {
 			CAS.DO r2 IFEQ lock me IFEQ n 1 TAKE p c 1 PX 5
 			wait 6ms
 			DEL lock n p => :3`,
-		"a basket is conditional if it checks a key that it writes": `
+		"a basket changes only the guarded keys that it checks": `
 			CAS.SET a 0 sold b 0 sold => :1
 			CAS.DO r1 DEL a => -GUARDED
 			CAS.DO r2 IFEQ b sold DEL a => -GUARDED
 			CAS.DO r3 IFVER c 0 SET c x DEL a => -GUARDED
 			CAS.DO r4 SET a x IFVER a 0 => :0 :2
+			CAS.DO r5 IFVER b 1 DEL b DEL a => -GUARDED
 			MGET a b c => sold sold _
-			CAS.DO r5 IFVER b 1 DEL b DEL a => :1 :0 :0`,
+			CAS.DO r6 IFVER b 1 DEL b DEL a IFEQ a sold => :1 :0 :0`,
 		"a claim is confirmed and extended on any terms": `
 			POOL.TAKE p c 2 OF 5 PX 100
 			PEXPIRE c 200 XX => :1
@@ -158,24 +169,47 @@ func TestGuardsHoldAcrossSlots(t *testing.T) {
 		}
 	}
 	l.expect("MGET a b c d e => sold sold x x _\nDEL d => :1")
-	if got := outcome("CAS.DO v IFEQ c x DEL c DEL a"); got != "[1 0 0]" {
-		t.Errorf("a check in one slot does not count in another: %s", got)
+	l.say("POOL.TAKE {f}p {f} 1 OF 1")
+	if got := outcome("CAS.DO v IFEQ c x DEL c DEL {f}"); got != "[1 0 0]" {
+		t.Errorf("a check in one slot does not count for a claim in another: %s", got)
+	}
+}
+
+// Ann's hold has ended, and the seat is Bob's. Her request checks only keys of her own.
+func TestACheckOfAnotherKeyUnlocksNoSeat(t *testing.T) {
+	for _, bobs := range []string{"CAS.SET seat 0 2", "CAS.DO q SET seat 2 PX 900", "CAS.DO q SET seat 2 PX 900 RESERVE 100"} {
+		for _, check := range []string{"IFEQ order open SET order paid", "IFVER order latest DEL order", "IFEQ session yes PEXPIRE session 900", "IFVER {c} latest DEL {c}"} {
+			for _, write := range []string{"SET seat ann", "SET seat ann KEEPTTL", "DEL seat", "PEXPIRE seat 5", "PERSIST seat", "INCRBY seat 1"} {
+				l := newLeader(t)
+				l.expect("CAS.SET order 0 open\nSET session yes\nPOOL.TAKE {c}p {c} 1 OF 1\n" + bobs)
+				const look = "CAS.GET seat order session {c}"
+				before, clauses := l.say(look), check+" "+write
+				l.expect("CAS.DO r " + clauses + " => -GUARDED")
+				if got := l.upTo("", l.begin("CAS.DO s "+clauses, 1)).outcome(); !strings.Contains(got, "GUARDED ") {
+					t.Errorf("across slots, %s gives %s", clauses, got)
+				}
+				l.expect(look + " => " + before)
+				if got := l.upTo("", l.begin("CAS.DO t IFEQ seat 2 "+clauses, 2)).outcome(); !strings.HasPrefix(got, "[1 ") {
+					t.Errorf("with a check of the seat, %s gives %s", clauses, got)
+				}
+			}
+		}
 	}
 }
 
 func TestAClaimsValueUnlocksNothing(t *testing.T) {
 	for clauses, want := range map[string]string{
-		"IFEQ {c} 2 DEL {c}":                                  "GUARDED the key is a claim",
-		"IFEQ {c} 2 PEXPIRE {c} 5":                            "GUARDED the key is a claim",
-		"IFEQ {c} 2 DEL {s} DEL {c}":                          "GUARDED the key is guarded",
-		"IFEQ {c} 2 PERSIST {c} DEL {s}":                      "GUARDED the key is guarded",
-		"IFEQ {c} 2 IFEQ {s} sold DEL {c}":                    "GUARDED the key is a claim",
-		"IFEQ {c} 2 DEL {c} IFEQ {d} 3 DEL {d}":               "GUARDED the key is a claim",
-		"IFEQ {c} 2 DEL {c} IFEQ {s} held DEL {s}":            "[0 3]",
-		"IFEQ {c} 2 PERSIST {c}":                              "[1 ",
-		"IFEQ {c} 2 DEL {c} IFEQ {s} sold DEL {s}":            "[1 0 0]",
-		"IFVER {c} latest DEL {c} DEL {s}":                    "[1 0 0]",
-		"IFEQ {c} 2 DEL {c} IFVER {d} latest DEL {d} DEL {s}": "[1 0 0 0]",
+		"IFEQ {c} 2 DEL {c}":                          "GUARDED the key is a claim",
+		"IFEQ {c} 2 PEXPIRE {c} 5":                    "GUARDED the key is a claim",
+		"IFEQ {c} 2 DEL {s} DEL {c}":                  "GUARDED the key is guarded",
+		"IFEQ {c} 2 PERSIST {c} DEL {s}":              "GUARDED the key is guarded",
+		"IFEQ {c} 2 IFEQ {s} sold DEL {c}":            "GUARDED the key is a claim",
+		"IFEQ {c} 2 DEL {c} IFEQ {d} 3 DEL {d}":       "GUARDED the key is a claim",
+		"IFEQ {c} 2 DEL {c} IFEQ {s} held DEL {s}":    "[0 3]",
+		"IFEQ {c} 2 PERSIST {c}":                      "[1 ",
+		"IFEQ {c} 2 DEL {c} IFEQ {s} sold DEL {s}":    "[1 0 0]",
+		"IFVER {c} latest DEL {c} DEL {d}":            "[1 0 0]",
+		"IFEQ {c} 2 DEL {c} IFVER {d} latest DEL {d}": "[1 0 0]",
 	} {
 		for _, spans := range []bool{false, true} {
 			l := newLeader(t)

@@ -140,7 +140,7 @@ func TestNamedRequestsAndPools(t *testing.T) {
 			EXISTS a => :0`,
 		"clauses": `
 			CAS.DO r1 IFVER a 0 SET a 1 PX 900 SET b 2 PX 900 SET c 3 DEL d IFVER b 0 => :1 :1 :1 :1 :0
-			CAS.DO r2 IFVER a 1 SET a 4 KEEPTTL PERSIST b PEXPIRE c 70 => :1 :2 :2 :2
+			CAS.DO r2 IFVER a 1 SET a 4 KEEPTTL PERSIST b PEXPIRE c 70 IFEQ b 2 IFVER c 1 => :1 :2 :2 :2
 			PTTL a => :900
 			PTTL b => :-1
 			PTTL c => :70

@@ -71,10 +71,10 @@ func copyKey(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	}
 	e, present := tx.Get(args[1])
 	copies := present && destination.holds(tx.Get(args[2]))
-	if copies {
-		tx.Replace(args[2], e.Value, e)
-	} else {
+	if !copies {
 		tx.Forgo(len(e.Value))
+	} else if tx.Replace(args[2], e.Value, e); e.Guarded {
+		tx.Guard(args[2]) // The copy of a sale is a sale.
 	}
 	out.Flag(copies)
 	return nil

@@ -123,3 +123,33 @@ func TestARequestThatANodeWouldHangUpOnIsNotSent(t *testing.T) {
 		}
 	})
 }
+
+// The sweeper may stop between a payment's look at the client and its taking a hold's place.
+func TestCloseEndsAHoldThatLosesItsPlaceInTheLine(t *testing.T) {
+	for _, hasLooked := range []bool{false, true} {
+		inCluster(t, func(t *testing.T, f *fakeCluster) {
+			c := f.dial(Options{MaxPending: 1})
+			c.Close()
+			ended := make(chan error, 1)
+			hold := &Call{Done: func(call *Call) { ended <- call.Err }}
+			hold.Do("MSET", "a", "1", "b", "1")
+			q := &c.conductors.queue
+			q.waiting, q.mayHaveHolds = []*conductor{{client: c, deadline: c.now() + time.Second, call: hold}}, true
+			if hasLooked {
+				q.refuseLastHold(&c.sweeper)
+			} else {
+				_, err := c.Do(t.Context(), "CAS.DO", "pay", "PERSIST", "a", "PERSIST", "b")
+				expect(t, err, ErrNotApplied, ErrClosed)
+			}
+			q.mu.Lock()
+			q.setAlarm(c)
+			q.mu.Unlock()
+			select {
+			case err := <-ended:
+				expect(t, err, ErrNotApplied, ErrClosed)
+			case <-time.After(time.Minute):
+				t.Error("the hold waits for ever")
+			}
+		})
+	}
+}

@@ -27,6 +27,9 @@ const mostWaitingSpans = 32 << 10
 func (q *spanQueue) enter(d *conductor, now instant) (starts bool, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if d.client.closed() {
+		return false, errClosed
+	}
 	for d.call.keepsPlace && q.mayHaveHolds && q.refuses(d, now) {
 		q.mayHaveHolds = q.refuseLastHold(&d.client.sweeper)
 	}

@@ -79,6 +79,8 @@ var sequenceBugs = []mutant{
 		[]edit{{"protocol/admission", "refusing, o.Failed, true", "refusing, o.Failed, false"}}},
 	{"refused-for-a-later-ones-seat", "a basket whose refusal was turned down is then refused for a seat that a later one has taken",
 		[]edit{{"protocol/admission", " && o.Failed == p.refusedBy", ""}}},
+	{"refusal-changes-its-error", "a refusal that is checked again saves an error that a later basket has caused",
+		[]edit{{"protocol/admission", " && o.Error == p.refusedWith", ""}}},
 	{"deprived-basket-wins", "a basket whose commit was turned down loses its units to a later one, and wins by a later release",
 		[]edit{{"protocol/admission", "earlier.place.relied || left < 0", "earlier.place.relied"}}},
 	{"passed-check-tries-again", "a basket whose commit was turned down finds its pool ended by a later release",

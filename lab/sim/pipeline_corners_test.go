@@ -225,3 +225,24 @@ func TestABasketThatIsAloneMayFareOtherwiseWhenItsRefusalIsTurnedDown(t *testing
 		first.expect(t, want, basket.Marking, 0)
 	}
 }
+
+// The extension finds its seat absent. An election turns that refusal down, and the hold behind it has meanwhile guarded the seat.
+func TestARefusalThatIsCheckedAgainShowsNoLaterBasket(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, cast []*node) {
+		const extension, hold = "CAS.DO b PEXPIRE a 60000", "CAS.DO {a}r IFVER a 0 SET a ann PX 60000"
+		sequence := new(scriptedSequence)
+		first, later, c := sequence.joining(t, extension), sequence.joining(t, hold), s.newCoordinator(extension)
+		first.Start()
+		steps := s.takeUpTo(basket.DecideCommand, c, c.Start())
+		verdict, _ := first.Ask(c.Outlook(), false)
+		starts, _ := later.Start()
+		s.require(verdict == admission.Send && starts, "the story needs a refusal that the hold overlaps")
+		s.exchange(hold)
+		s.crown(cast[1])
+		s.crown(cast[0])
+		s.takeUpTo(basket.DecideCommand, c, c.Handle(steps[0], s.answer(steps[0]), 0))
+		verdict, _ = first.Ask(c.Outlook(), false)
+		s.require(verdict == admission.GiveUp, "the extension gets verdict %d on %+v", verdict, c.Outlook())
+	})
+}

@@ -76,9 +76,9 @@ func (p *Place) Reopen() Wakes {
 
 // Ask comes before each round of a basket's steps that write. After a Wait or a Park it is repeated with the same Outlook.
 func (p *Place) Ask(o basket.Outlook, isRepeat bool) (Verdict, Wakes) {
-	// A change of leader may have turned its decision down.
+	// Its decision may have been turned down. It has then checked again, perhaps after later baskets, so only the very same refusal may follow.
 	switch {
-	case p.phase == refusing && o.Intent == basket.Refusing && o.Failed == p.refusedBy:
+	case p.phase == refusing && o.Intent == basket.Refusing && o.Failed == p.refusedBy && o.Error == p.refusedWith:
 		return Send, nil
 	case p.relied && p.isFollowed:
 		return GiveUp, nil
@@ -223,7 +223,7 @@ func (st *stake) outcome(o basket.Outlook) outcome {
 // settle tells the other baskets what this one has found.
 func (p *Place) settle(o basket.Outlook) {
 	if p.phase = committing; o.Intent == basket.Refusing {
-		p.phase, p.refusedBy, p.relied = refusing, o.Failed, true
+		p.phase, p.refusedBy, p.refusedWith, p.relied = refusing, o.Failed, o.Error, true
 		p.sleepers, p.heirs = append(p.sleepers, p.heirs...), nil
 	}
 	for st, others := range p.stakes {

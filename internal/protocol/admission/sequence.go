@@ -45,8 +45,9 @@ type Place struct {
 	relied, isFollowed bool
 	// awaitsRefusal is set while it waits to save one.
 	awaitsRefusal bool
-	// refusedBy is the clause of the refusal that it has been let save, or zero.
-	refusedBy int
+	// refusedBy is the clause of the refusal that it has been let save, or zero, and refusedWith is its error.
+	refusedBy   int
+	refusedWith string
 	// behind counts the earlier takes from its busiest pool that were unsettled when it started.
 	behind uint64
 	// isClear is set once no earlier command conflicts with it, or is too far ahead. That cannot change.

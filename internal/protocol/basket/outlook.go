@@ -16,8 +16,9 @@ const (
 type Outlook struct {
 	// Intent is zero unless some of the steps write.
 	Intent Intent
-	// Failed is the clause of a refusal, from 1.
+	// Failed is the clause of a refusal, from 1. Error is that clause's, unless it has simply failed.
 	Failed int
+	Error  string
 	// Takes has those that a slot has tried.
 	Takes []TriedTake
 	// NeedClaims has the slots whose Results say NeedsClaims, and EndClaims those that say EndsClaim.
@@ -58,7 +59,7 @@ func (c *Coordinator) Outlook() (o Outlook) {
 	case c.result.Applied():
 		o.Intent = Committing
 	default:
-		o.Intent, o.Failed = Refusing, c.result.Failed
+		o.Intent, o.Failed, o.Error = Refusing, c.result.Failed, c.result.Error
 	}
 	o.Takes, o.NeedClaims = c.usual.takes[:0], c.usual.needClaims[:0]
 	for i := range c.parts {

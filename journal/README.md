@@ -18,6 +18,10 @@ An "independent" check, review or audit was made by a language model that had no
 | [f41](f41-a-revoked-password-after-success.md), [f42](f42-a-claim-on-anothers-pool.md) | why `revoke` passes over no stopped node; rights to a claim's pool |
 | [f43](f43-a-cancel-lifted-max-writes.md), [f44](f44-a-moving-hold-passed-max-writes.md) | which writes may pass `--max-writes`, and how a payment is told from an endless chain |
 | [f110](f110-a-repeated-insert-waited-for-no-standby.md) | why a repeated insert must write |
+| [F16](f16-one-check-unlocked-every-seat.md) | one check in a basket let it overwrite another fan's seat |
+| [F17](f17-copy-dropped-the-guard.md) | a sale that `COPY` had made had no guard |
+| [F23](f23-close-left-holds-waiting.md) | closing an overloaded Go client left holds waiting for ever |
+| [F24](f24-a-refusal-saw-a-later-basket.md) | a refused basket saw a later one of its own pipeline |
 
 | Release 0.5.0 | |
 |---|---|

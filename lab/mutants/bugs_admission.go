@@ -76,7 +76,7 @@ var sequenceBugs = []mutant{
 	{"take-trusts-an-old-vote", "a basket goes by what its take left, though an earlier one has taken more since",
 		[]edit{{"protocol/admission", "min(left, st.least))", "left)"}}},
 	{"refused-basket-wins", "a basket whose refusal was turned down wins by a later release",
-		[]edit{{"protocol/admission", "refusing, o.Failed, true", "refusing, o.Failed, false"}}},
+		[]edit{{"protocol/admission", "refusing, o.Failed, o.Error, true", "refusing, o.Failed, o.Error, false"}}},
 	{"refused-for-a-later-ones-seat", "a basket whose refusal was turned down is then refused for a seat that a later one has taken",
 		[]edit{{"protocol/admission", " && o.Failed == p.refusedBy", ""}}},
 	{"refusal-changes-its-error", "a refusal that is checked again saves an error that a later basket has caused",

@@ -22,6 +22,8 @@ An "independent" check, review or audit was made by a language model that had no
 | [F17](f17-copy-dropped-the-guard.md) | a sale that `COPY` had made had no guard |
 | [F23](f23-close-left-holds-waiting.md) | closing an overloaded Go client left holds waiting for ever |
 | [F24](f24-a-refusal-saw-a-later-basket.md) | a refused basket saw a later one of its own pipeline |
+| [f32](f32-a-zone-declared-lost.md), [f33](f33-a-drain-beside-a-restart.md), [f34](f34-steps-that-crowd-a-zone.md) | three ways in which a zone came to sell alone |
+| [zone-bounds](zone-bounds.md) | one rule for every step and target; how an operator confirms a majority |
 
 | Release 0.5.0 | |
 |---|---|

@@ -44,6 +44,8 @@ type Status struct {
 	HealingHeldBack bool `json:"healing_held_back,omitzero"`
 	// HealingLacksRoom says why the peers of the nodes that are down or leaving cannot all be replaced, if so.
 	HealingLacksRoom string `json:"healing_lacks_room,omitzero"`
+	// HealingLacksZones is the same if the nodes that could take them are in the wrong zones.
+	HealingLacksZones string `json:"healing_lacks_zones,omitzero"`
 	// ResumeAfter is a duration, and ResumeWithMajority is "true" or "false". Either may be TurningOff instead,
 	// and then ResumeUnheard names the nodes that are not known to have heard.
 	ResumeWithMajority string   `json:"resume_with_majority"`
@@ -186,6 +188,9 @@ func assess(state *meta.State, reports map[quorum.NodeID]*report) *assessment {
 	}
 	if err := root.HealingLacksRoom(state); err != nil {
 		a.HealingLacksRoom = err.Error()
+	}
+	if err := root.HealingLacksZones(state); err != nil {
+		a.HealingLacksZones = err.Error()
 	}
 	for _, r := range reports {
 		a.index(r)

@@ -90,6 +90,62 @@ func TestAZoneThatReturnsGetsItsPeersBack(t *testing.T) {
 	})
 }
 
+func TestAZoneThatIsDeclaredLostKeepsOnePeerUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
+	inThreeZones(t, func(s *story) {
+		lost := s.zoneNodes("c")
+		for _, n := range lost {
+			n.lost = true
+			n.destroy()
+			s.nodes[0].step(func() { s.nodes[0].core.MarkLost(n.id, func() {}) })
+		}
+		s.require(s.sell(s.leases(60), func() bool { return s.everyEnsemble(s.hasFourRunning) }), "the lost zone is not made good")
+		s.sell(s.leases(20), notYet)
+		s.require(root.HealingLacksZones(s.latest) != nil, "nothing says why the lost nodes keep peers")
+		for i := range lost {
+			s.join(s.newNode(fmt.Sprint("new", i)))
+		}
+	})
+}
+
+func TestADrainWaitsForTheOnlyNodeThatFits(t *testing.T) {
+	t.Parallel()
+	inThreeZones(t, func(s *story) {
+		s.order(root.SetZoning(new(meta.Quotas("a=2,b=2,c=1")), nil))
+		s.settle()
+		drained, away := s.zoneNodes("a")[0], s.zoneNodes("a")[1]
+		away.crash()
+		s.await("the node is known to be down", func() bool { return s.latest.Node(away.id).Down })
+		s.order(root.Drain(drained.name))
+		s.sell(s.leases(10), notYet)
+		s.require(s.peersOn(drained) > 0, "the story needs a peer that only the node which is down can take")
+		away.boot()
+		s.settle()
+		s.require(s.peersOn(drained) == 0 && s.everyEnsemble(func(e *meta.Ensemble) bool { return !s.latest.Misplaced(e.View.Old) }), "the drain does not end well")
+	})
+}
+
+func TestADeadPeersSeatIsNotGivenToANewcomerOfAnotherZone(t *testing.T) {
+	t.Parallel()
+	inThreeZones(t, func(s *story) {
+		a, b, c := s.zoneNodes("a"), s.zoneNodes("b"), s.zoneNodes("c")
+		headFor := func(list ...*node) {
+			s.order(func(state *meta.State) ([]meta.Record, error) {
+				e := *state.Ensemble(0)
+				e.Target = ids(list...)
+				return []meta.Record{&e}, nil
+			})
+		}
+		headFor(a[0], a[1], b[0], b[1], c[0])
+		s.settle()
+		a[0].crash()
+		a[2].crash()
+		s.await("both are known to be down", func() bool { return s.latest.Node(a[0].id).Down && s.latest.Node(a[2].id).Down })
+		headFor(a[2], a[1], b[2], b[1], c[0])
+		s.await("zone b has had its step", func() bool { return s.view().Old.Has(b[2].id) })
+	})
+}
+
 // All that a seed does to a cluster, with old disks among it, happens while a zone is being made good, and again while it returns.
 func TestSeedsWithALostZone(t *testing.T) {
 	t.Parallel()

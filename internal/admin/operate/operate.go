@@ -250,6 +250,11 @@ func (o Operator) empty(ctx context.Context, c admin.Command, nodes ...string) e
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(plan.Nodes, func(l admin.Load) bool { return slices.Contains(nodes, l.Name) && l.PlannedPeers > 0 }) {
+		if status, err := o.Client.Status(ctx, false); err == nil {
+			o.print().mentionZones(status)
+		}
+	}
 	_, err = o.follow(ctx, plan, "peers moved off "+strings.Join(nodes, ", "), 0, departure{c.Verb, nodes}.remaining)
 	return err
 }
@@ -324,6 +329,7 @@ func (o Operator) MarkLost(ctx context.Context, nodes []string, sure bool) error
 func (o Operator) reportRecovery(ctx context.Context) {
 	if status, err := o.await(ctx, StatusOptions{Wait: recoveryTimeout}); err == nil {
 		o.say("Every ensemble is serving.")
+		o.print().mentionZones(status)
 	} else if status != nil {
 		o.print().outages(status)
 	}

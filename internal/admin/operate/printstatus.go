@@ -73,8 +73,10 @@ func (p printer) summary(s *admin.Status, given address.Cluster) {
 	if s.LostZone != "" {
 		p.say("             zone %s is LOST, and the others stand in for it as far as they may; its peers move back when it returns", s.LostZone)
 	}
-	if s.HealingLacksRoom != "" {
-		p.say("             healing STOPS SHORT, because %s", s.HealingLacksRoom)
+	for _, why := range []string{s.HealingLacksRoom, s.HealingLacksZones} {
+		if why != "" {
+			p.say("             healing STOPS SHORT, because %s", why)
+		}
 	}
 	if s.HealingHeldBack {
 		p.say("             healing is HELD BACK, since at least three nodes and a fifth of all are down; start them again")

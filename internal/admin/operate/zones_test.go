@@ -2,7 +2,9 @@ package operate_test
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
@@ -26,13 +28,26 @@ func TestChosenZonesAreShownJudgedAndRestored(t *testing.T) {
 	})
 	dir := old.backup()
 
-	// The zone has no other node for a lost one's peers, so they go elsewhere.
+	// The zone has no other node for a lost one's peers, so they wait for one.
 	old.Nodes()[0].Kill()
 	old.eventually(func() error {
 		_, err := old.Admin(devtest.Context(t), "recover", "--lost", "n0", "--yes")
 		return err
 	})
-	old.fails("status --healthy", "not where --peers-in")
+	old.eventually(func() error {
+		if out, err := old.Admin(devtest.Context(t), "status", "--healthy"); err == nil || !strings.Contains(out, "n0 would break --peers-in") {
+			return errors.New(out)
+		}
+		return nil
+	})
+	devcluster.Kill(old.Nodes()[2], old.Nodes()[5])
+	old.succeeds("set --peers-in z1=2,z2=1", "peers are in z1=2,z2=1")
+	old.eventually(func() error {
+		if _, err := old.Admin(devtest.Context(t), "status", "--healthy"); err == nil || !strings.Contains(err.Error(), "not where --peers-in") {
+			return fmt.Errorf("with the chosen zone down, status gives %v", err)
+		}
+		return nil
+	})
 	old.Kill()
 
 	flat := launch(t, devcluster.Config{Nodes: 3})

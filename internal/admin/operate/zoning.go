@@ -31,6 +31,12 @@ func (p printer) warnOfMajority(quotas meta.Quotas) {
 	}
 }
 
+func (p printer) mentionZones(s *admin.Status) {
+	if s.HealingLacksZones != "" {
+		p.say("Some peers wait, because %s.", s.HealingLacksZones)
+	}
+}
+
 func zoning(z meta.Zoning) string {
 	peers, leaders := "peers are spread over all zones", "leaders are in all zones"
 	if z.PeersIn != "" {

@@ -31,7 +31,7 @@ func (p *planner) awaited(h *host) bool { return p.awaitsSlow && h.Slow }
 
 // emptiest returns the open host outside a copyset that has the least of its share, in whole
 // seats, and, of equals, the least in common with the members. It keeps the zone limit if any
-// host does: a list in too few zones is better than a short one. After that, it spares those that have no room, and then slow ones.
+// host does. Otherwise it is for the root to say whether the list may change so. After that, it spares those that have no room, and then slow ones.
 func (p *planner) emptiest(set *copyset, from *host) *host {
 	var best *host
 	var bestFits bool

@@ -40,6 +40,8 @@ type Node struct {
 	Slow bool
 	// Room is how many peers it can hold, or nil if there is no limit. No plan but Found gives it one beyond that.
 	Room *int
+	// Holds is set if a node that leaves still has peers.
+	Holds bool
 }
 
 func (n Node) leaves() bool { return n.Role == Leaving || n.Role == Gone }

@@ -37,6 +37,17 @@ func (p *planner) withinRoom(before []quorum.List) []quorum.List {
 	return after
 }
 
+// AllUp returns the fleet as it would be if no fault kept a node from taking peers.
+func (f Fleet) AllUp() Fleet {
+	f.Nodes = slices.Clone(f.Nodes)
+	for i := range f.Nodes {
+		if f.Nodes[i].Role == Fixed {
+			f.Nodes[i].Role = Open
+		}
+	}
+	return f
+}
+
 // Unlimited returns the fleet as it would be if every node had room for anything.
 func (f Fleet) Unlimited() Fleet {
 	f.Nodes = slices.Clone(f.Nodes)

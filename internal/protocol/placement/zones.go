@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
 // zoneRule says how the members of a list may be divided among zones.
@@ -37,13 +39,24 @@ func (f Fleet) zoneRule(tight bool) zoneRule {
 	return r
 }
 
+// MostInZone returns how many members of a list each zone may be given. Without quotas that is half, unless the nodes are in so few zones that some must have more.
+func (f Fleet) MostInZone() func(zone string) int {
+	r := f.zoneRule(false)
+	if r.quotas == nil && r.limit <= f.Peers/2 {
+		r.limit = f.Peers / 2
+	} else if r.quotas == nil {
+		r.limit = quorum.MaxPeers
+	}
+	return r.limitOf
+}
+
 func (f Fleet) minority() int { return max(1, (f.Peers-1)/2) }
 
 // zoneLimit returns how many members of a list one zone may hold: a minority or, if tight, one; or else the least that
-// the sizes of the zones allow. Nodes that are away still count towards a minority. So no zone gains a majority because
-// another is down, and a commit goes on reaching two zones.
+// the sizes of the zones allow. Nodes that are away, or leave and still have peers, count towards a minority. So no zone gains
+// a majority because another is down or lost, and a commit goes on reaching two zones.
 func (f Fleet) zoneLimit(tight bool) int {
-	limit := f.leastLimit(f.minority(), func(n Node) bool { return !n.leaves() })
+	limit := f.leastLimit(f.minority(), func(n Node) bool { return !n.leaves() || n.Holds })
 	if tight {
 		limit = min(limit, f.leastLimit(1, func(n Node) bool { return n.Role < Leaving }))
 	}
@@ -51,7 +64,7 @@ func (f Fleet) zoneLimit(tight bool) int {
 }
 
 // leastLimit returns the least limit, from the given one up, at which the nodes that count can fill a list. With fewer
-// than three zones some zone holds a majority whatever is done, so there is no limit.
+// than three zones, one holds a majority of an odd list whatever is done, so there is no limit.
 func (f Fleet) leastLimit(limit int, counts func(Node) bool) int {
 	sizes := map[string]int{}
 	for _, n := range f.Nodes {
@@ -59,7 +72,7 @@ func (f Fleet) leastLimit(limit int, counts func(Node) bool) int {
 			sizes[n.Zone]++
 		}
 	}
-	if len(sizes) < 3 {
+	if len(sizes) < 3 && f.Peers%2 == 1 {
 		return f.Peers
 	}
 	for ; limit < f.Peers; limit++ {

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -180,8 +181,8 @@ func retire(name string, state meta.NodeState) Command {
 		if err := checkZone(d.State, s.Cluster.Zoning, n.Zone); err != nil && n.State == meta.Active {
 			return nil, fmt.Errorf("without %s, %w; join another node there first, or change that setting", name, err)
 		}
-		if s.Ensemble(0) != nil && n.State == meta.Active {
-			if err := lacksRoomToReplace(d.State, fleet(d.State, nil), departed(d.State)); err != nil {
+		if n.State == meta.Active {
+			if err := cmp.Or(checkZonesWithout(s, d.State, n), lacksRoomToReplace(d.State, fleet(d.State, nil), departed(d.State))); err != nil {
 				return nil, fmt.Errorf("%s stays, because %w", name, err)
 			}
 		}

@@ -2,6 +2,7 @@ package root
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -173,6 +174,8 @@ func (m *model) fault(old, e *meta.Ensemble) string {
 		return "a view was skipped"
 	case !was.Changing() && !is.Learning:
 		return "a step began without learners"
+	case !was.Changing() && m.crowds(is.Old, is.New):
+		return "a step gives a zone a majority, or breaks --peers-in"
 	case was.Learning && is.Joint():
 		reported := m.installed[meta.Lead{Ensemble: e.ID, Installed: was.Version}]
 		return unless(is.Old.Same(was.Old) && is.New.Same(was.New) && reported, "a joint view began before its learner was ready")
@@ -192,6 +195,20 @@ func (m *model) fault(old, e *meta.Ensemble) string {
 	m.moves += rank(!was.Founding())
 	reported := m.installed[meta.Lead{Ensemble: e.ID, Installed: was.Version}] || e.ID == quorum.Root && was.Founding()
 	return unless(is.Old.Same(was.New) && reported, "a view finished without being installed")
+}
+
+// crowds is the promise about zones, put in other terms than the root's own rule.
+func (m *model) crowds(old, next quorum.List) bool {
+	was, quotas, lost := m.byZone(old), m.s.Cluster.PeersIn.Counts(), GivenUpZone(m.s)
+	spread := len(old) == m.s.Cluster.Peers && 2*slices.Max(slices.Collect(maps.Values(was))) <= len(old)
+	for zone, count := range m.byZone(next) {
+		hasMost := 2*count > len(next)
+		standsIn := quotas[lost] > 0 && (!hasMost || zone == m.s.Cluster.PeersIn.Majority())
+		if quotas == nil && spread && hasMost || quotas != nil && count > max(was[zone], quotas[zone]) && !standsIn {
+			return true
+		}
+	}
+	return false
 }
 
 func unless(ok bool, problem string) string {

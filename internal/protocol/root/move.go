@@ -77,6 +77,7 @@ func finish(e *meta.Ensemble, stable quorum.View) {
 // mover takes ensembles one step towards their targets.
 type mover struct {
 	*meta.State
+	bounds   zoneBounds
 	room     int
 	incoming map[quorum.NodeID]int
 	// led counts each node's preferred leaderships.
@@ -107,6 +108,9 @@ func (r *Root) move(d *draft, committed *meta.State, learned map[quorum.Ensemble
 			m.review(e, learned[e.ID])
 		case slices.ContainsFunc(e.Target, func(id quorum.NodeID) bool { return committed.Node(id) == nil }):
 			// A node starts only when its join is answered, and a short list cannot serve without it.
+		case !m.bounds.allow(e.View.Old, e.Target):
+			// The steps so far have taken peers from a crowded zone, to which the rest would give them back.
+			r.mustPlan, r.due = true, r.now
 		case len(e.Target) > 0 && e.View.Version == committed.Ensemble(e.ID).View.Version:
 			// A view that has only just finished is committed before the next one begins.
 			waiting = append(waiting, e)
@@ -174,7 +178,7 @@ func copyset(e *meta.Ensemble) (sum quorum.NodeID) {
 
 func newMover(s *meta.State) *mover {
 	m := &mover{
-		State: s, room: cmp.Or(s.Cluster.MaxMoves, DefaultMaxMoves),
+		State: s, bounds: boundsOf(s), room: cmp.Or(s.Cluster.MaxMoves, DefaultMaxMoves),
 		incoming: map[quorum.NodeID]int{}, led: map[quorum.NodeID]int{}, dead: map[quorum.NodeID]bool{},
 	}
 	for _, n := range s.Nodes() {
@@ -193,7 +197,7 @@ func (m *mover) live(list quorum.List) int {
 	return n
 }
 
-// viable reports whether a joint view could be installed, and serve meanwhile. The members that
+// viable reports whether a joint view keeps to the zones' bounds, could be installed, and would serve meanwhile. The members that
 // stay must be a majority of the new list by themselves, so that losing the new peer stops nothing.
 // Failing that, as in the shortest lists, every one of them must be alive.
 func (m *mover) viable(old, next quorum.List, answers func(quorum.NodeID) bool) bool {
@@ -203,7 +207,7 @@ func (m *mover) viable(old, next quorum.List, answers func(quorum.NodeID) bool) 
 	}
 	staying := live(next) - len(added)
 	return m.live(added) == len(added) && 2*live(old) > len(old) &&
-		(2*staying > len(next) || live(next) == len(next))
+		(2*staying > len(next) || live(next) == len(next)) && m.bounds.allow(old, next)
 }
 
 // answering is live, plus the members that were declared lost and still answer. They are counted
@@ -334,11 +338,7 @@ func (m *mover) bestStep(e *meta.Ensemble) (best quorum.List) {
 // price orders the steps towards a target: replace the dead first, then keep zones apart,
 // then spare the leader, so that it hands over once, to a member that stays.
 func (m *mover) price(e *meta.Ensemble, next quorum.List, out quorum.NodeID) int {
-	zone, crowd := m.Node(next[len(next)-1]).Zone, 0
-	for _, id := range next {
-		crowd += rank(m.Node(id).Zone == zone)
-	}
-	return 100*rank(!m.dead[out]) + 2*crowd + rank(out == e.Preferred)
+	return 100*rank(!m.dead[out]) + 2*inZoneOf(m.State, next[len(next)-1], next) + rank(out == e.Preferred)
 }
 
 // prefer picks who should lead an ensemble that has begun a step. The preferred leader

@@ -90,7 +90,7 @@ func fleet(s *meta.State, h *health) placement.Fleet {
 		case f.LostZone != "" && n.Zone == f.LostZone:
 			role = placement.Fixed // Or the few that are left there would get the peers of all.
 		}
-		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role, Slow: n.Aside, Room: rooms.of(n)})
+		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role, Slow: n.Aside, Room: rooms.of(n), Holds: n.State != meta.Active && holdsAny(s, n.ID)})
 	}
 	return f
 }
@@ -255,13 +255,14 @@ func found(d *draft, f placement.Fleet) {
 // retarget returns the records that head each ensemble for its new list.
 func retarget(s *meta.State, rootList quorum.List, lists []quorum.List) []meta.Record {
 	var records []meta.Record
+	bounds := boundsOf(s)
 	for e := range s.Ensembles() {
 		list := rootList
 		if e.ID != quorum.Root {
 			list = lists[e.ID]
 		}
 		if !e.View.Founding() {
-			list = replaceBeforeGrowing(s, e, list)
+			list = bounds.trim(e, replaceBeforeGrowing(s, e, list))
 		} else if Salvaging(s, e) {
 			list = keepCopies(e.View.New, list)
 		}

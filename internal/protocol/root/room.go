@@ -83,7 +83,7 @@ func roomOfSmallerHeirs(s *meta.State, heirs map[quorum.NodeID]quorum.NodeID) ma
 // lacksRoom fails, with the figures, if a plan would leave more undone than it would with room for anything.
 func lacksRoom(s *meta.State, f placement.Fleet, plan func(placement.Fleet, []quorum.List) []quorum.List, undone func(quorum.List) int) error {
 	r := roomsOf(s)
-	if r.perPeer == 0 {
+	if r.perPeer == 0 || s.Ensemble(0) == nil {
 		return nil
 	}
 	lists, short := destinations(s), 0
@@ -117,7 +117,9 @@ func lacksRoomToReplace(s *meta.State, f placement.Fleet, ids quorum.List) error
 }
 
 // HealingLacksRoom says why the peers of the nodes that are down, lost or leaving cannot all be replaced, if that is for want of room.
-func HealingLacksRoom(s *meta.State) error {
+func HealingLacksRoom(s *meta.State) error { return healing(s, lacksRoomToReplace) }
+
+func healing(s *meta.State, lacks func(*meta.State, placement.Fleet, quorum.List) error) error {
 	h := health{watches: map[quorum.NodeID]watch{}}
 	var ids quorum.List
 	for _, n := range s.Nodes() {
@@ -128,7 +130,7 @@ func HealingLacksRoom(s *meta.State) error {
 	if len(ids) == 0 || s.Ensemble(0) == nil || s.AwaitsCensus() || anyFounding(s) {
 		return nil
 	}
-	return lacksRoomToReplace(s, fleet(s, &h), ids)
+	return lacks(s, fleet(s, &h), ids)
 }
 
 // CheckRestore fails if the founders of a genesis have no room for keys of which one copy needs so many bytes. It goes by

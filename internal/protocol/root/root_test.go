@@ -489,6 +489,13 @@ func TestAnyHistoryEndsWell(t *testing.T) {
 		m.restartAll()
 		m.stubborn = false
 		m.run(lease)
+		// Rarely, a drain that was accepted comes to need another node in its zone, and status asks for one.
+		for range 20 * lease / tick {
+			if m.step(); m.zones > 1 && HealingLacksZones(m.s) != nil {
+				m.join(nodes, nodes+m.zones)
+				nodes += m.zones
+			}
+		}
 		m.settle()
 		m.must(Rebalance(0))
 		m.settle()
@@ -531,17 +538,24 @@ func (m *model) restartAll() {
 	}
 }
 
-// wipeIfTolerated brings a node back empty, if every list keeps a majority of its disks.
-func (m *model) wipeIfTolerated(i int) {
+// tolerates reports whether every list keeps a majority of its disks without a node's.
+func (m *model) tolerates(i int) bool {
 	for e := range m.s.Ensembles() {
 		for _, list := range []quorum.List{e.View.Old, e.View.New} {
 			if len(list) > 0 && 2*len(survivors(m.s, list).Without(m.node(i).ID)) <= len(list) {
-				return
+				return false
 			}
 		}
 	}
-	m.kill(i)
-	m.join(i, i+1)
+	return true
+}
+
+// wipeIfTolerated brings a node back empty.
+func (m *model) wipeIfTolerated(i int) {
+	if m.tolerates(i) {
+		m.kill(i)
+		m.join(i, i+1)
+	}
 }
 
 // BenchmarkDecide measures how long a decision holds the node's lock.

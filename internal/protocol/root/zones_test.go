@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
@@ -203,4 +205,87 @@ func TestHealingTheLeadersZoneChoosesNoLeadersOutsideIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The model checks every step. The throttle keeps some newcomers waiting, while the dead node's seats are the first to be filled.
+func TestAMoveThatReplacesADeadPeerCrowdsNoZone(t *testing.T) {
+	for dead := range 6 {
+		m := settledModel(t, 6, 3, 1024)
+		m.join(6, 12)
+		m.loss = 0.7 // Copies take their time.
+		m.must(Rebalance(0))
+		m.kill(dead)
+		m.run(5 * time.Second)
+		m.must(SetHealAfter(time.Second))
+		m.run(time.Minute)
+		m.settle()
+		m.checkLists(5, 2)
+	}
+}
+
+func TestOnlyPeersInGivesAZoneAMajority(t *testing.T) {
+	m := settledModel(t, 9, 3, 40)
+	all := []string{name(2), name(5), name(8)}
+	if err := m.try(Remove(all...)); err == nil || !strings.Contains(err.Error(), "would give another zone a majority") {
+		t.Errorf("removing a whole zone gives %v", err)
+	}
+	m.lose(m.inZone(2)...)
+	m.settle()
+	m.checkLists(4, 2)
+	// The lost zone stops no other work.
+	m.must(Drain(name(0)))
+	if m.settle(); m.load(0).Peers > 0 || m.try(Drain(name(3))) == nil {
+		t.Errorf("the first drain leaves %d peers, and the second should be refused", m.load(0).Peers)
+	}
+	m.must(SetZoning(new(meta.Quotas("0=2,1=3")), nil))
+	m.settle()
+	m.checkZoning()
+	if m.checkLists(5, 3); HealingLacksZones(m.s) != nil {
+		t.Error(HealingLacksZones(m.s))
+	}
+}
+
+// Zones of any sizes lose nodes and get them back, and the model checks every step. In the end nothing may be stuck.
+func TestNoHistoryCrowdsAZone(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := rapid.IntRange(5, 12).Draw(t, "nodes")
+		m := newModel(t, nodes, rapid.IntRange(2, 5).Draw(t, "zones"), rapid.IntRange(3, 5).Draw(t, "peers"), rapid.IntRange(1, 120).Draw(t, "ensembles"))
+		m.settle()
+		anyNode := func(t *rapid.T) int { return rapid.IntRange(0, nodes-1).Draw(t, "node") }
+		ask := func(cmd Command) { t.Log(m.try(cmd)) }
+		t.Repeat(map[string]func(*rapid.T){
+			"wait": func(t *rapid.T) { m.run(tick << rapid.IntRange(0, 7).Draw(t, "doublings")) },
+			"join": func(t *rapid.T) {
+				n := m.newNode(nodes)
+				n.Zone, nodes = fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "zone")), nodes+1
+				m.must(Join(n))
+			},
+			"kill":    func(t *rapid.T) { m.kill(anyNode(t)) },
+			"restart": func(*rapid.T) { m.restartAll() },
+			"lose": func(t *rapid.T) {
+				if i := anyNode(t); m.tolerates(i) {
+					m.lose(i)
+				}
+			},
+			"drain":     func(t *rapid.T) { ask(Drain(name(anyNode(t)))) },
+			"rebalance": func(*rapid.T) { ask(Rebalance(0)) },
+			"heal":      func(*rapid.T) { ask(SetHealAfter(2 * time.Second)) },
+			"choose": func(t *rapid.T) {
+				ask(SetZoning(new(rapid.SampledFrom([]meta.Quotas{"", "0=2,1=2,2=1", "0=1,1=2,2=2", "0=3,1=2", "0=1,1=1,2=1", "0=2,1=2"}).Draw(t, "quotas")), nil))
+			},
+		})
+		m.restartAll()
+		m.run(4 * lease)
+		for i := range 5 * 5 {
+			n := m.newNode(nodes + i)
+			n.Zone = fmt.Sprint(i % 5)
+			m.must(Join(n))
+		}
+		m.settle()
+		for _, l := range Plan(m.s).Nodes {
+			if l.Node.State != meta.Active && l.Peers > 0 {
+				t.Fatalf("%+v keeps %d peers", l.Node, l.Peers)
+			}
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package ensemble
 
 import (
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/recorder"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -15,7 +16,7 @@ func (l *leadership) record(seq table.Seq, changes []table.Entry) []table.Entry 
 	}
 	w := recorder.Write{Keys: &p.Keys, Horizon: l.expiry.horizon, Seq: seq, Now: p.times(env.Instant),
 		Applied: kv.Raw{Txn: &env.txn}.Applied(), Tips: env.Tips, Ensemble: p.id}
-	if env.Gate.InUse() >= 4 {
+	if env.Gate.InUse() >= compat.V4 {
 		w.Generation = p.View.Generation
 	}
 	return l.recorder.Record(&w, changes, &env.recording)

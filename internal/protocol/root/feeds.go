@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/feed"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 )
@@ -77,7 +78,7 @@ func RemoveFeed(name string) Command {
 		if c.Feeds = meta.FeedsOf(slices.DeleteFunc(c.Feeds.List(), func(f meta.Feed) bool { return f.Name == name })); c.Feeds == s.Cluster.Feeds {
 			return nil, nil
 		}
-		if c.Version >= 4 && !mayBeRemoved(c, name) {
+		if c.Version >= compat.V4 && !mayBeRemoved(c, name) {
 			c.RemovedFeeds = strings.TrimSpace(c.RemovedFeeds + " " + name)
 		}
 		return []meta.Record{c}, nil

@@ -21,3 +21,5 @@ The mover asks the rule for every step, and again while the step is under way. E
 - A drain that was rightly accepted can still come to wait, about once in 10,000 histories, if a later loss happens to spread its lists.
 
 **What it does not cover.** A founding view needs all its members to be running. So `init`, `restore` and `recover --accept-data-loss` use the zones that there are, and say so. A step may also leave the zone of `--leaders-in` without a member for a moment, which costs only speed.
+
+**Cost.** In single runs of `root.BenchmarkDecide`, with 1,000 nodes and 4,096 ensembles, a decision amid a rebalance took 1.5 ms where it took 0.7. Planning a drain took 9.9 ms where it took 7.7.

@@ -12,6 +12,8 @@ var scriptBugs = []mutant{
 		[]edit{{"redis/resp", "if s.frozen != nil && a.draft.OnlyRead() {", "if s.frozen != nil && a.draft.Valid() {"}}},
 	{"command-blocked-draft-stands", "a transaction with a script is answered although a lock made it skip some of its work",
 		[]edit{{"protocol/kv", "if !holds || d.blocked && !tx.blocked {", "if !holds {"}}},
+	{"command-draft-keeps-a-checked-hold", "a script sees one seat of a hold that has ended, because a basket has checked it",
+		[]edit{{"protocol/kv", "!slices.ContainsFunc(d.running, tx.ended)", "true"}}},
 	{"drafted-cancel-keeps-the-ticket", "a cancel beside a script waits for a coordinator that has died",
 		[]edit{{"protocol/kv", "d.revokes = append(d.revokes, len(d.reads))", ""}}},
 	{"command-frozen-copy-forgets-a-loss", "a cancel beside a script that only reads vouches for a sale that was lost",

@@ -29,6 +29,8 @@ type Draft struct {
 	revokes []int
 	// blind has the keys that were written without being read, in the belief that they were not protected.
 	blind [][]byte
+	// running has the keys under marks whose timers the draft has judged by its own clock, and found not to have ended.
+	running []table.Entry
 	// holdsUntil is when the first claim is due that the draft has counted.
 	holdsUntil elapsed.Time
 	// led is false if some peek found no leader here.
@@ -209,7 +211,7 @@ func (d *Draft) holdsIn(tx *Txn) bool {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(d.running, tx.ended)
 }
 
 // noteVersion is called whenever a transaction gives away the version of its own write.

@@ -239,7 +239,9 @@ func (tx *Txn) ended(e table.Entry) bool {
 	case b.Now.Reaches(e.Expiry.Due()):
 		tx.advance()
 	default:
-		tx.needsWall = tx.needsWall || !e.Expiry.IsDuration()
+		if tx.needsWall = tx.needsWall || !e.Expiry.IsDuration(); tx.draft != nil {
+			tx.draft.running = append(tx.draft.running, e)
+		}
 		return false
 	}
 	return true

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -180,6 +181,22 @@ func TestADraftThatALockHasBlockedNeverStands(t *testing.T) {
 		}
 		if got := outcomeOfDraft(l.Basis, unlocked, false, body); got != runAgain {
 			t.Errorf("%q gives %q once the lock has gone", lines, got)
+		}
+	}
+}
+
+// The hold ends after the draft has read its clock. A basket that is under way has checked one of its seats.
+func TestADraftSeesNoHalfOfAHold(t *testing.T) {
+	for _, timer := range []string{"PX 60", "PXAT 1000060"} {
+		l := newLeader(t)
+		l.expect("MSETEX 2 a ann b ann " + timer)
+		l.upTo(basket.DecideCommand, l.begin("CAS.DO r IFEQ a ann DEL cart", 1))
+		var draft kv.Draft
+		draft.Start(func(op kv.Op) { op.Run(begun(l.Basis)) })
+		l.wait(time.Second)
+		reply, tx := replyOf(callOf(fields("MGET a b")), &draft.Txn), begun(l.Basis)
+		if draft.ApplyTo(tx) && !tx.Blocked() {
+			t.Errorf("with %s, a script is shown %q", timer, reply)
 		}
 	}
 }

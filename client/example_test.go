@@ -47,7 +47,7 @@ func ExampleClient_Submit() {
 	if clause, refused := errors.AsType[client.FailedClause](err); refused {
 		fmt.Println("nothing has changed:", clause)
 	} else if err != nil {
-		fmt.Println("send the same request again:", err)
+		fmt.Println("send the same request again, within a minute:", err)
 	}
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 	"sync"
 	"time"
@@ -79,23 +80,33 @@ func (s *sale) run(ctx context.Context, opens time.Time) {
 	fans.Wait()
 }
 
+// keep is the default KEEP, which the requests have.
+const keep = 2 * time.Minute
+
 // ask sends a request until it is answered, as docs/baskets.md advises. If mayLeave is set, a final refusal of its first copy ends it.
+//
+// A copy that comes after the reply of an earlier one has ended is a new request. So none is sent that late, with half of the
+// time to spare, and the answer to one that a library has held up for so long does not count.
 func (s *sale) ask(ctx context.Context, c *call, words []string, mayLeave bool) {
 	c.sent = s.now()
-	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+	keptUntil := time.Duration(math.MaxInt64)
+	for pause := 20 * time.Millisecond; s.now() < keptUntil-keep/2; pause = min(2*pause, time.Second) {
+		sent := s.now()
 		reply, err := s.send(ctx, words...)
-		if err == nil {
+		if err == nil && s.now() < keptUntil {
 			c.reply, c.answered = reply, s.now()
-			return
 		}
-		if ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil {
 			return
 		}
 		kind := strings.Fields(err.Error())
 		s.mu.Lock()
 		s.errors[strings.Join(kind[:min(len(kind), 8)], " ")]++
 		s.mu.Unlock()
-		if mayLeave = mayLeave && (kind[0] == "NOTAPPLIED" || errors.Is(err, client.ErrNotApplied)); mayLeave {
+		if kind[0] != "NOTAPPLIED" && !errors.Is(err, client.ErrNotApplied) {
+			mayLeave, keptUntil = false, min(keptUntil, sent+keep)
+		}
+		if mayLeave {
 			c.turnedAway, c.answered = true, s.now()
 		}
 		if mayLeave || !sleep(ctx, pause) {

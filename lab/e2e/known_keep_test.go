@@ -11,7 +11,7 @@ import (
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
-func TestLimitARequestThatIsRepeatedAfterItsKeepAppliesAgain(t *testing.T) {
+func TestKnownG2ARequestThatIsRepeatedAfterItsKeepAppliesAgain(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1})
 	ctx := devtest.Context(t)
@@ -32,5 +32,5 @@ func TestLimitARequestThatIsRepeatedAfterItsKeepAppliesAgain(t *testing.T) {
 	if second != first {
 		failure = errors.New("the request applied twice")
 	}
-	knownbug.Limit(t, failure)
+	knownbug.Expect(t, "G2", failure)
 }

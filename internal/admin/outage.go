@@ -229,7 +229,7 @@ func explain(reason Reason, nodes []string, needed bool) (why, remedy string) {
 		return "closed to clients until a backup has been loaded in full", "If tutti restore has stopped, run it again with the same backup."
 	case reason == Closed:
 		return "closed to clients, because these keys have been restored from a backup or have lost data, so sales may be missing",
-			"Put back from your own records what was sold, through `tutti gateway --replay`. Only then: tutti open"
+			"Send every lost change again from your own records, through `tutti gateway --replay`. Only then: tutti open"
 	case reason == NoTime:
 		remedy = "If this lasts, check the nodes' clocks, and the network."
 		if len(nodes) > 0 {

@@ -64,7 +64,8 @@ func (p printer) address(a address.Cluster) {
 func (p printer) howToOpen(a address.Cluster, what string) {
 	p.say(`%s closed to clients, since sales may be missing.
   1. Stop the gateways and applications, so that they forget what they have seen, and give them the new address.
-  2. Put back from your own records what was sold, through a gateway that you then stop:
+  2. Send every lost change again, each under its own request key, as "Replay and open" in docs/operations.md says.
+     Do so through a gateway that you then stop:
        tutti gateway --replay --listen 127.0.0.1:6390 --addr %s
   3. tutti open --addr %[2]s
   4. Start the gateways and applications.`, what, a)

@@ -15,7 +15,7 @@ const replyLost = "LOST the data of the request key's slot was given up less tha
 	"read its keys, or if the request is new, give it a request key in another slot or a shorter KEEP"
 
 // mayBeResent reports whether a request across slots that has no saved reply may have had one, and have kept its writes elsewhere.
-// A restore parts none from its writes, and an operator's replay sends no request again.
+// A restore parts none from its writes, and in a replay the operator has read which of them are there.
 func mayBeResent(tx *kv.Txn, keep time.Duration) bool {
 	replies := kv.Replies{Txn: tx}
 	return keep > 0 && replies.LastLoss() != 0 && !tx.Pass.Early && replies.BeganWithin(keep)

@@ -24,6 +24,9 @@ An "independent" check, review or audit was made by a language model that had no
 | [F24](f24-a-refusal-saw-a-later-basket.md) | a refused basket saw a later one of its own pipeline |
 | [f32](f32-a-zone-declared-lost.md), [f33](f33-a-drain-beside-a-restart.md), [f34](f34-steps-that-crowd-a-zone.md) | three ways in which a zone came to sell alone |
 | [zone-bounds](zone-bounds.md) | one rule for every step and target; how an operator confirms a majority |
+| [F18](f18-a-replay-under-fresh-keys.md) | a named request applied twice after a restore and its replay |
+| [F100](f100-a-script-saw-half-a-hold.md) | a script saw half of a hold |
+| [G2](g02-a-repeat-after-keep.md) | a request that is repeated after its `KEEP` is a new one (open) |
 
 | Release 0.5.0 | |
 |---|---|

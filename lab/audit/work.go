@@ -554,7 +554,7 @@ func (l *load) surveys() {
 	loop(func() {
 		nap(100, 500)
 		if c, addr := w.connect(""); c != nil && watched() {
-			cmd := pick([]string{"DBSIZE"}, []string{"SCAN", "0", "COUNT", "100"}, []string{"CLUSTER", "SLOTS"}, []string{"PING"}, []string{"EVAL", "return 1", "0"})
+			cmd := pick([]string{"DBSIZE"}, []string{"SCAN", "0", "COUNT", "100"}, []string{"CLUSTER", "KEYSLOT", "k"}, []string{"PING"}, []string{"EVAL", "return 1", "0"})
 			a := &Answer{Who: w.who, At: w.at(addr), What: cmd[0], Call: now(), Patience: int64(w.patience), Keyless: true}
 			out, err := c.do(w.patience, cmd)
 			if a.From, a.Ret, a.Code = c.sent, now(), codeOf(out[0]); err != nil {

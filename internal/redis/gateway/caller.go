@@ -73,6 +73,9 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 	for _, l := range c.opened {
 		l.takeArrivals()
 	}
+	if writes > 0 {
+		c.sender.CatchUp()
+	}
 	c.mu.Unlock()
 
 	// All start together, so that they share packets.

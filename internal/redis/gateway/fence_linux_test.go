@@ -2,6 +2,10 @@ package gateway
 
 import (
 	"bytes"
+	"crypto/tls"
+	"io"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 )
@@ -26,4 +30,30 @@ func TestAHangUpCountsThoughItIsStuckBehindAPipeline(t *testing.T) {
 	letThrough()
 	next.expect("late")
 	next.script("GET k => late")
+}
+
+// Under TLS 1.3, two bytes of data look just like the close.
+func TestAWriteThatWaitsBehindACountStartsUnlessTLSHasBeenClosed(t *testing.T) {
+	t.Parallel()
+	withCertificate := httptest.NewTLSServer(nil)
+	withCertificate.Close()
+	n := startNode(t, listenAnywhere(t), nil)
+	g := startGateway(t, Config{Addrs: []string{n.addr}, TLS: &tls.Config{Certificates: withCertificate.TLS.Certificates}})
+	for _, write := range []string{"SET k 1", "MSET k 1 other 1"} {
+		for closes, want := range map[bool]string{true: errHungUp.String(), false: "OK"} {
+			c := callTLS(t, g.Addrs()[0], &tls.Config{InsecureSkipVerify: true})
+			c.script("HELLO 2 => [...\nEXISTS none => 0")
+			n.mu.Lock()
+			c.send("PING", "DBSIZE", write)
+			c.expect("PONG")
+			io.WriteString(c.Conn, strings.Repeat("\r\n", 1000))
+			if closes {
+				c.Conn.(*tls.Conn).CloseWrite()
+			} else {
+				io.WriteString(c.Conn, "\r\n")
+			}
+			n.mu.Unlock()
+			c.expect("...", want)
+		}
+	}
 }

@@ -53,7 +53,9 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 	}
 	c.sequence.JoinSpan(&s.place, request)
 	f.Place, f.Permit = &s.place, c.enter(f.Uses, s.joined, &f.PermitRoom)
-	s.permit = f.Permit
+	if s.permit = f.Permit; f.Writes {
+		c.sender.CatchUp()
+	}
 	c.mu.Unlock()
 	c.delays.add(s, s.slots)
 	s.start()

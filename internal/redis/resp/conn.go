@@ -144,7 +144,7 @@ func newConn(s *Server, socket net.Conn, id uint64) *conn {
 	c.replies.init(c)
 	c.role = s.firstRole()
 	if s.Gateway != nil {
-		c.sender.HungUp = s.Sockets.HangUpProbe(socket)
+		c.sender.HungUp, c.sender.CatchUp = s.Sockets.HangUpProbe(socket), c.catchUp
 		upstream := s.Gateway.Open(socket, &c.sender, c.budget.Account)
 		c.forwarder = &forwarder{conn: c, upstream: upstream}
 		c.executor = c.forwarder

@@ -15,6 +15,9 @@ import (
 type Sender struct {
 	// HungUp reports whether the client's hang-up has reached this machine. It must not block.
 	HungUp func() bool
+	// CatchUp also finds a client that has closed only its TLS session. It is for the connection's own goroutine, once
+	// writes have entered the fence and before they start. A command that comes after a later close then waits for them.
+	CatchUp func()
 
 	// connectedAt is a mono.Time by which no hang-up had arrived. Racing calls may leave it lower
 	// than it could be, which costs only another question.

@@ -1,11 +1,14 @@
 package resp
 
 import (
+	"crypto/tls"
 	"errors"
+	"io"
 	"os"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
+	"github.com/brightgate/tutti/internal/network/direct"
 	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
@@ -71,7 +74,7 @@ func (c *conn) awaitReplies(condition func() bool) (open bool) {
 		if done, open := c.replies.awaitWithin(pause, condition); done {
 			return open
 		}
-		for !c.server.isNode() && c.replies.blockedFor() >= blockedAfter && c.readAheadUntil(time.Now().Add(blockedAfter)) {
+		for c.catchUp(); !c.server.isNode() && c.replies.blockedFor() >= blockedAfter && c.readAheadUntil(time.Now().Add(blockedAfter)); {
 			pause = blockedAfter / 2
 		}
 	}
@@ -94,6 +97,42 @@ func (in *inbox) readAheadUntil(deadline time.Time) bool {
 		return false
 	}
 	n, err := c.socket.Read(room)
+	in.keepAhead(room, n, err)
+	return n > 0
+}
+
+// catchUp is for Sender. The kernel can be asked about a hang-up at any time, but TLS can close without closing the socket, and
+// only reading up to that shows it. A bulk loader's socket is always full, so this reads only if it may end so.
+func (in *inbox) catchUp() {
+	c, a := in.conn, &in.ahead
+	secured, isTLS := c.socket.(*tls.Conn)
+	if !isTLS || c.server.isNode() || c.visit != nil {
+		return
+	}
+	unread, may := direct.MayEndInClose(secured)
+	if !may && (unread > 0 || !in.filled && len(a.chunks) == 0) { // Otherwise TLS may have kept some back.
+		return
+	}
+	for left, n := unread+busyInput, 1; left > 0 && n > 0 && a.end == nil; left -= n {
+		room, closed := in.roomAhead(), false
+		if room == nil {
+			if may {
+				c.sender.Leave()
+				c.evict()
+			}
+			return
+		}
+		if n, closed = direct.ReadRest(secured, room); closed {
+			in.keepAhead(room, n, io.EOF)
+		} else {
+			in.keepAhead(room, n, nil)
+		}
+	}
+}
+
+// keepAhead follows a read into what roomAhead has returned.
+func (in *inbox) keepAhead(room []byte, n int, err error) {
+	c, a := in.conn, &in.ahead
 	c.budget.Member.Charge(time.Duration(n) * budget.PerInputByte)
 	if a.overrun != nil {
 		if a.overrun.count(room[:n]); a.overrun.bytes > maxDiscarded {
@@ -109,7 +148,6 @@ func (in *inbox) readAheadUntil(deadline time.Time) bool {
 		a.end = err
 		c.sender.Leave()
 	}
-	return n > 0
 }
 
 // roomAhead returns where to read more, or nil if there is no room for now.

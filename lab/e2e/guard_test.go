@@ -101,7 +101,7 @@ func TestACancelIsFinalByEveryRouteAndHonestAfterARestore(t *testing.T) {
 		CAS.DO {n}late SET c bob => CANCELLED
 		CAS.DO {n}late SET {n} 9 => CANCELLED
 		ONCE {n}late EVAL "redis.call('INCR', KEYS[1])" 1 {n} => CANCELLED
-		EVAL "return redis.call('CAS.CANCEL', KEYS[1])" 1 {n}r => ERR Unknown Redis command
+		EVAL "return redis.call('CAS.CANCEL', KEYS[1])" 1 {n}r => REFUSED Unknown Redis command
 		MGET c {n} => [<nil> 1]`)
 
 	smart := dialWith(t, client.Options{Addrs: cluster.Address(), Timeout: time.Minute})

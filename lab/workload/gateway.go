@@ -37,9 +37,16 @@ func (l *Load) OwnGateway() string { return l.gateway.Addrs()[0] }
 func (r *Recorder) connectGateway(addr string) (*Conn, error) {
 	conn, err := r.connect(r.dialAtFirstTry, addr)
 	if err == nil {
-		conn.viaGateway, conn.prompt = true, true
+		conn.greetGateway()
+		conn.prompt = true
 	}
 	return conn, err
+}
+
+// greetGateway does not wait for the reply. A gateway words some errors differently for a client that has not sent this, and closes in place of others.
+func (c *Conn) greetGateway() {
+	c.write("HELLO", "2")
+	c.viaGateway, c.greeted = true, true
 }
 
 // connectAny opens a connection to one of the gateways.
@@ -50,7 +57,7 @@ func (a *actor) connectAny(gateways []string) (*Conn, error) {
 	}
 	conn, err := a.connect(a.cfg.DialRemote, addr)
 	if err == nil {
-		conn.viaGateway = true
+		conn.greetGateway()
 	}
 	return conn, err
 }

@@ -46,7 +46,8 @@ func TestOnlyTuttisOwnRefusalsAndFailedScriptsAreRewordedAndOnlyForSilentClients
 		RENAME {a}1 {a}2 => ERR no such key
 		GET a b => ERR wrong number...
 		GETRANGE a b c => ERR value is not an integer...
-		EVAL return(redis.error_reply('ERR\32mine')) 0 => REFUSED mine`)
+		EVAL return(redis.error_reply('ERR\32mine')) 0 => ERR mine
+		EVAL error('mine') 0 => REFUSED user_script:1: mine...`)
 }
 
 func TestOnlyAnMgetOrScanThatIsAloneAndMayBePhpredissEndsItsConnectionWhenItFails(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/redis/command"
+	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -20,8 +21,9 @@ const (
 	// stockClient is a caller of a gateway.
 	stockClient audience = iota
 	// silentClient is a stock client that has not said what it is. It may be phpredis, which gives the same false for an error
-	// that begins with ERR as for an absent key, and throws nothing. silentExec is one that ends a transaction.
+	// that begins with ERR as for an absent key, and throws nothing. silentScript runs a script, and silentExec ends a transaction.
 	silentClient
+	silentScript
 	silentExec
 	// loggedOut is one that can have had nothing run that would matter.
 	loggedOut
@@ -39,7 +41,9 @@ func (c *conn) audienceFor(call *command.Call) audience {
 	case !c.signs.silent() || call.Spec == nil:
 	case call.Spec.Name == "exec":
 		return silentExec
-	case call.HasScript(), call.Spec.Keys.First > 0 && !(call.Spec.Writes && strings.HasPrefix(call.Spec.Name, "cas.")):
+	case call.HasScript():
+		return silentScript
+	case call.Spec.Keys.First > 0 && !(call.Spec.Writes && strings.HasPrefix(call.Spec.Name, "cas.")):
 		return silentClient // For a CAS write, false means what it says: nothing has applied.
 	}
 	return stockClient
@@ -57,7 +61,8 @@ func (a audience) word(err *wire.Error) *wire.Error {
 	switch {
 	case misleads && a != ownClient:
 		return &wire.Error{Code: wire.Custom, Text: wire.NotApplied + " " + err.Text}
-	case err.Code == wire.Err && a == silentClient && !command.IsRedisError(err):
+	case err.Code != wire.Err:
+	case a == silentClient && !command.IsRedisError(err), a == silentScript && (script.IsFailure(err) || err.Text == errLongReply.Text):
 		return &wire.Error{Code: wire.Custom, Text: wire.Refused + " " + err.Text}
 	}
 	return err

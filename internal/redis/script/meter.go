@@ -42,7 +42,14 @@ var (
 )
 
 func overLimit(what string, limits ...any) *wire.Error {
-	return wire.Errorf(wire.Err, "the script "+what+", so it was stopped and has changed nothing", limits...)
+	return wire.Errorf(wire.Err, "the script "+what+stopped, limits...)
+}
+
+const stopped = ", so it was stopped and has changed nothing"
+
+// IsFailure tells the error of a script that has failed, or was stopped at a limit, from one that a script has returned.
+func IsFailure(err *wire.Error) bool {
+	return strings.HasSuffix(err.Text, stopped) || strings.Contains(err.Text, lua.ChunkName+":")
 }
 
 // stop ends a run or a compilation, in a way that pcall cannot catch.

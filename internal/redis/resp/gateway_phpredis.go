@@ -68,7 +68,7 @@ func (c *conn) noteRequests(first *parsed, alone bool) bool {
 
 func (c *conn) awaiting(p *parsed, alone bool, now time.Time) (a awaited) {
 	spec := p.call.Spec
-	if spec == nil || c.signs.listedCommands || len(c.subscriptions) > 0 {
+	if inline := c.input[0] != '*'; inline || spec == nil || c.signs.listedCommands || len(c.subscriptions) > 0 {
 		return a
 	}
 	switch spec.Name {

@@ -27,6 +27,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [F18](f18-a-replay-under-fresh-keys.md) | a named request applied twice after a restore and its replay |
 | [F100](f100-a-script-saw-half-a-hold.md) | a script saw half of a hold |
 | [G2](g02-a-repeat-after-keep.md) | a request that is repeated after its `KEEP` is a new one (open) |
+| [w41](w41-tls-close.md#the-fix-of-060) | a peek for TLS's close, before a write starts |
 
 | Release 0.5.0 | |
 |---|---|

@@ -9,7 +9,7 @@ In an independent test, redis.asyncio timed out on a hold, sent `close_notify` a
 That missed an alert behind a longer pipeline. A new test showed that it also missed one behind 256 small records, which is all that one call read. Now the server takes all that the kernel had when it looked, however long that is.
 
 **What is left.** It does not do so if the connection's last input was large too, or if memory is scarce. A bulk loader's socket is always full, so each would keep megabytes for as long as it ran, and a pipeline's input cannot be given back in a shortage.
-Nor can the kernel tell us, since TLS 1.3 hides a record's type. `resp.TestKnownW41TLSsCloseIsSeenInAStreamOfRequests` shows it. The cost is one more system call for a read of several records, which we did not measure.
+Nor can the kernel tell us, since TLS 1.3 hides a record's type. The cost is one more system call for a read of several records, which we did not measure.
 
 **Tests.** `resp.TestAWriteDoesNotStartIfTLSWasClosedBehindIt`, and `sim.TestNoReadPassesAWriteWithoutADeadline`.
 
@@ -17,7 +17,7 @@ Nor can the kernel tell us, since TLS 1.3 hides a record's type. `resp.TestKnown
 
 When nodes stopped serving stock clients, we deleted this row and its test. An independent review put the test's padding back, and it failed 3 of 3 at a gateway, which runs the same code.
 
-**Which mechanism is wrong.** The kernel can be asked about a TCP close at any moment, from any goroutine. TLS's close shows only to the goroutine that reads, and only when it reads. So large inputs are not the cause. A write that has been read, and waits behind a `DBSIZE`, misses a close that comes meanwhile, with 17 bytes of input in all. `resp.TestKnownW41TLSsCloseIsSeenBehindAWriteThatHasBeenRead` shows that.
+**Which mechanism is wrong.** The kernel can be asked about a TCP close at any moment, from any goroutine. TLS's close shows only to the goroutine that reads, and only when it reads. So large inputs are not the cause. A write that has been read, and waits behind a `DBSIZE`, misses a close that comes meanwhile, with 17 bytes of input in all.
 
 **An attempt that failed.** Before each batch went upstream, we moved all that had arrived into [the buffer for reading ahead](reading-ahead.md). That took 25 lines, and the test of the stream passed. The new test still failed, since a read that must not wait skips its system call if the last one emptied the socket. That could be mended, but the cost could not.
 
@@ -35,3 +35,13 @@ We take the low figures to be runs in which the loader got too little CPU. The b
 | Peek at the last record in the socket, and take one of an alert's length for a close. | Under TLS 1.3 two bytes of data, such as a line's end, have that length too. A live client's writes would be refused. |
 | Read ahead only after such a peek. | The best next step, since a loader would seldom pay. It misses a padded alert, and a write that is already upstream. |
 | Let the kernel decrypt. | It too shows a record's type only when that is read. |
+
+## The fix of 0.6.0
+
+We built the peek. Once a connection's writes have entered the fence, and before they start, its goroutine looks at the last 69 bytes in the socket. If those may be an alert, it reads up to them, and so finds out. A close that comes later than that look is followed only by commands that find the writes in the fence. The goroutine also looks while it waits for replies. This replaces the rule that grew the buffer under TLS.
+
+A peek cannot skip bytes, so it copies the whole socket. It is made only if more has arrived since the last one. Otherwise a batch of writes under TLS costs one more system call. A loader reads ahead only if its last record has two bytes, as when redis-py sends a large value's line end by itself.
+
+**What is left.** A padded alert is missed, though we know of no library that pads. A close that comes after the look is seen up to a quarter of a second later, which matters only for [the writes that the fence lets a command pass](fence-without-patience.md#what-is-still-passed).
+
+**The tests.** `resp.TestTLSsCloseIsSeenInAStreamOfRequestsAndBehindAWriteThatHasBeenRead`, which has the two cases that were expected to fail, and `gateway.TestAWriteThatWaitsBehindACountStartsUnlessTLSHasBeenClosed`.

@@ -32,7 +32,10 @@ type appeal struct {
 
 // isFinal reports whether a node's error is incurable, and speaks for the cluster. While that is being found out, it reports false.
 func (a *appeal) isFinal(c *Client, from *node, err error) bool {
-	refusal, _ := errors.AsType[ServerError](err)
+	refusal, answered := errors.AsType[ServerError](err)
+	if !answered {
+		return false // Whoever fails the handshake may be a stranger that has the node's last IP address.
+	}
 	if refusal.Code() != "WRONGPASS" || auth.IsBuiltIn(c.options.User) || len(c.allNodes()) == 1 {
 		return incurable(err)
 	}

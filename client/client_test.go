@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -239,6 +240,30 @@ func TestCredentialsAndTLS(t *testing.T) {
 		if _, err := Dial(t.Context(), f.options(o)); !errors.Is(err, ServerError("WRONGPASS no")) || time.Since(began) > 100*ms {
 			t.Fatalf("after %v: %v", time.Since(began), err)
 		}
+	})
+}
+
+// The leader restarts, and for a moment its address leads to a machine whose certificate the client does not trust.
+func TestAStrangersCertificateFailsNoCall(t *testing.T) {
+	web := httptest.NewTLSServer(nil)
+	defer web.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(web.Certificate())
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.tls = &tls.Config{Certificates: web.TLS.Certificates, SessionTicketsDisabled: true}
+		var strangersUntil atomic.Int64
+		c := f.dial(Options{TLS: &tls.Config{ServerName: "example.com"}, CurrentRootCAs: func() *x509.CertPool {
+			if time.Now().UnixNano() < strangersUntil.Load() {
+				return x509.NewCertPool()
+			}
+			return roots
+		}})
+		expect(t, hold(t.Context(), c, "a"))
+		strangersUntil.Store(time.Now().Add(100 * ms).UnixNano())
+		f.nodes[0].kill()
+		f.nodes[0].restart()
+		time.Sleep(ms)
+		expect(t, hold(t.Context(), c, "b"))
 	})
 }
 

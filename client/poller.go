@@ -189,6 +189,9 @@ func (p *poller) followMembers() {
 			continue
 		}
 		members := slices.DeleteFunc(slices.Clone(c.allNodes()), func(n *node) bool { return c.home.hasLeft(n.addr) })
+		for _, n := range members {
+			c.home.expect(n.addr)
+		}
 		p.mu.Lock()
 		if round%refreshesPerGuide == 0 || !slices.Contains(members, p.guide) {
 			p.guide = pick(members, guide)

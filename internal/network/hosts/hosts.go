@@ -23,6 +23,8 @@ const (
 	// A name is looked up at most every askEvery or, beside look-ups that hang, every repeatEvery.
 	askEvery    = 100 * time.Millisecond
 	repeatEvery = time.Second
+	// Expect renews a name after renewEvery or, among many names, after renewEach for each of them.
+	renewEvery, renewEach = 4 * time.Second, 250 * time.Millisecond
 	// mostExpected bounds the look-ups that Expect has under way, each of which takes sockets.
 	mostExpected = 8
 	// mostTries bounds Retry, since some names get other addresses at every look-up.
@@ -94,7 +96,8 @@ func (b *Book) Find(ctx context.Context, host string) ([]netip.Addr, error) {
 	return e.addrs, nil
 }
 
-// Expect looks up the host of a HOST:PORT in the background, unless it has addresses. DNS may be down by the first dial.
+// Expect looks up the host of a HOST:PORT in the background, unless that has lately been done. DNS may be down by the next
+// dial, and the host may have moved since the last, so call this again and again.
 func (b *Book) Expect(hostPort string) {
 	host, _, _ := net.SplitHostPort(hostPort)
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
@@ -102,7 +105,11 @@ func (b *Book) Expect(hostPort string) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if e := b.entry(host); e.addrs == nil && e.pending == 0 && time.Since(e.asked) >= repeatEvery {
+	e, rest := b.entry(host), repeatEvery
+	if e.addrs != nil {
+		rest = max(renewEvery, time.Duration(len(b.entries))*renewEach)
+	}
+	if e.pending == 0 && time.Since(e.asked) >= rest {
 		b.begin(e, func() ([]netip.Addr, error) {
 			b.expecting <- struct{}{}
 			defer func() { <-b.expecting }()

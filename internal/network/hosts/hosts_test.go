@@ -3,6 +3,7 @@ package hosts
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -106,6 +107,31 @@ func TestAnExpectedNameIsKnownBeforeItsFirstDial(t *testing.T) {
 			t.Errorf("an unknown name is at %v", got)
 		}
 	})
+}
+
+func TestAnExpectedNameFollowsItsHostWithoutADial(t *testing.T) {
+	for _, others := range []int{0, 200} {
+		withDNS(t, func(t *testing.T, d *dns, b *Book) {
+			expect := func(seconds int) {
+				for range seconds {
+					for i := range 1 + others {
+						b.Expect(fmt.Sprintf("n%d:7379", 1+i))
+					}
+					time.Sleep(time.Second)
+				}
+			}
+			expect(1)
+			d.set("10.0.0.2", time.Millisecond)
+			expect(60)
+			d.mu.Lock()
+			if d.queries > 60*4 {
+				t.Errorf("%d names took %d look-ups in a minute", 1+others, d.queries)
+			}
+			d.mu.Unlock()
+			d.set("", time.Millisecond)
+			finds(t, b, "10.0.0.2", time.Millisecond)
+		})
+	}
 }
 
 func TestRetryWaitsForNewAddressesOnly(t *testing.T) {

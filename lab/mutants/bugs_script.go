@@ -14,6 +14,8 @@ var scriptBugs = []mutant{
 		[]edit{{"protocol/kv", "if !holds || d.blocked && !tx.blocked {", "if !holds {"}}},
 	{"command-draft-keeps-a-checked-hold", "a script sees one seat of a hold that has ended, because a basket has checked it",
 		[]edit{{"protocol/kv", "!slices.ContainsFunc(d.running, tx.ended)", "true"}}},
+	{"blocked-script-taken-for-a-read", "a script whose write has waited for a mark gives up its place for a frozen copy",
+		[]edit{{"redis/resp", "s.turnstile != nil && a.draft.WaitsToWrite()", "false"}}},
 	{"drafted-cancel-keeps-the-ticket", "a cancel beside a script waits for a coordinator that has died",
 		[]edit{{"protocol/kv", "d.revokes = append(d.revokes, len(d.reads))", ""}}},
 	{"command-frozen-copy-forgets-a-loss", "a cancel beside a script that only reads vouches for a sale that was lost",

@@ -142,6 +142,11 @@ func (d *Draft) Size() (keys, bytes int) {
 	return len(d.reads) + len(d.changes), bytes
 }
 
+// WaitsToWrite reports whether the draft was blocked by more than a plain read would be.
+func (d *Draft) WaitsToWrite() bool {
+	return slices.ContainsFunc(d.needs, func(n need) bool { return n.shuns != writing })
+}
+
 // OnlyRead reports whether the draft leaves ApplyTo nothing to do but to compare its reads.
 func (d *Draft) OnlyRead() bool { return len(d.changes) == 0 && d.Valid() && !d.HandlesTicket() }
 

@@ -47,6 +47,8 @@ type fakeNode struct {
 	flushes   int
 	// mayPass is what the last Read was told.
 	mayPass bool
+	// surveys counts the reads that were those, such as a freeze.
+	surveys int
 	// afterRead, unless nil, is called with mu held.
 	afterRead func()
 	// declines, unless nil, is asked about each lookup, with mu held.
@@ -156,6 +158,9 @@ func (n *fakeNode) Read(at int, tx *kv.Txn, op kv.Op) bool {
 	}
 	tx.Begin(n.basis(ensemble))
 	op.Run(tx)
+	if _, is := op.(*survey); is {
+		n.surveys++
+	}
 	if n.afterRead != nil {
 		n.afterRead()
 	}

@@ -373,7 +373,8 @@ func (s *scripted) runUntilAccepted() (room bool, err *wire.Error) {
 			return true, err
 		}
 		a := s.attempt
-		changes := len(a.draft.Changes()) > 0
+		// A run on a frozen copy would give up its place in the leader's queue, which a write needs afterwards.
+		changes := len(a.draft.Changes()) > 0 || s.turnstile != nil && a.draft.WaitsToWrite()
 		if s.frozen != nil && a.draft.OnlyRead() {
 			a.unchecked = true
 			err := c.runKeyless(a, s.writes)

@@ -103,6 +103,31 @@ func TestAScriptsErrorIsCheckedLikeAnyResult(t *testing.T) {
 }
 
 // A slow script must get its write in, and lose no update, while plain writes change its key without pause.
+// A freeze ends a request's place in its leader's queue, so the next basket would mark the key first.
+func TestAScriptThatHasWaitedToWriteIsNotTakenForARead(t *testing.T) {
+	for command, freezes := range map[string]int{"incr": 0, "strlen": 1} {
+		f := start(t, Config{})
+		c, keys, key := f.dial(), &f.node.tables[slot.Ensemble(slot.Of("k"), fakeEnsembles)], []byte("k")
+		settled := table.Entry{Key: key, Value: []byte("0"), Version: 2}
+		f.node.with(func() {
+			keys.Apply(table.Mark{Base: table.Entry{Key: key}, Writer: []byte("basket"), Intent: settled}.Entry(1))
+			reads := 0
+			f.node.afterRead = func() { // The basket is applied once the script has met its mark.
+				if reads++; reads == 3-freezes {
+					keys.Apply(settled)
+				}
+			}
+		})
+		c.do("EVAL", "return redis.call(ARGV[1], KEYS[1])", "1", "k", command)
+		c.expect("1")
+		f.node.with(func() {
+			if f.node.surveys != freezes {
+				t.Errorf("a script with %s has had %d frozen copies", command, f.node.surveys)
+			}
+		})
+	}
+}
+
 func TestASlowScriptMakesProgressOnAHotKey(t *testing.T) {
 	const runs = 20
 	const slow = "local n = redis.call('get', KEYS[1]) for i = 1, 2e4 do end redis.call('set', KEYS[1], n + 1) return redis.call('cas.get', KEYS[1])[1][2]"

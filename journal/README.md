@@ -28,6 +28,9 @@ An "independent" check, review or audit was made by a language model that had no
 | [F100](f100-a-script-saw-half-a-hold.md) | a script saw half of a hold |
 | [G2](g02-a-repeat-after-keep.md) | a request that is repeated after its `KEEP` is a new one (open) |
 | [w41](w41-tls-close.md#the-fix-of-060) | a peek for TLS's close, before a write starts |
+| [F101](f101-a-script-lost-its-turn.md) | a script lost its turn at a busy key |
+| [F111](f111-a-strangers-certificate.md) | a stranger's certificate at a node's old address ended watches and failed writes |
+| [F113](f113-addresses-were-never-renewed.md) | remembered addresses were never renewed |
 
 | Release 0.5.0 | |
 |---|---|

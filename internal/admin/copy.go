@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/network/address"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
@@ -45,7 +47,8 @@ func (t *Transfer) checkUnchanged(made *madeCut) error {
 	return nil
 }
 
-// makeCut keeps asking, of each node in turn, for as long as an ensemble may go without a leader.
+// makeCut keeps asking, of each node in turn, for as long as an ensemble may go without a leader. It stays with one that has
+// only come too soon, since the next may be unable to reach some leader, and would still use up the others' turn.
 func (t *Transfer) makeCut(ctx context.Context, path string) (*madeCut, error) {
 	giveUp := time.Now().Add(transferPatience)
 	for pause := retryEvery; ; pause = min(2*pause, longestCutPause) {
@@ -66,7 +69,9 @@ func (t *Transfer) makeCut(ctx context.Context, path string) (*madeCut, error) {
 		if rpc.Refused(err) || time.Now().After(giveUp) || !wait.For(ctx, pause/2+rand.N(pause)) {
 			return nil, fmt.Errorf("cannot capture every ensemble at one instant: %w", err)
 		}
-		t.client.passOver()
+		if strings.HasSuffix(err.Error(), core.ErrCutTooSoon.Error()) {
+			t.client.use(t.client.addrs[len(t.client.addrs)-1])
+		}
 	}
 }
 

@@ -111,6 +111,9 @@ func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
 	if err != nil || errSeries != nil || errKnows != nil {
 		return nil, rpc.Refuse("the parameters of a cut must be numbers")
 	}
+	if err := checkLeadersHeard(n.Routes(), s.cfg.Self, n.Status().Silent); err != nil {
+		return nil, err
+	}
 	if !by.busy.TryLock() {
 		return nil, fmt.Errorf("node %s: %w", s.cfg.Self.Name, core.ErrCutTooSoon)
 	}
@@ -138,6 +141,17 @@ func (s *Server) makeCut(r *http.Request) (*madeCut, error) {
 		c.release(err == nil)
 	}()
 	return made, err
+}
+
+// checkLeadersHeard spares a backup the seconds that a hopeless attempt takes, and the other nodes their rest after it.
+// It goes only by the node's own ensembles, since it may not have heard that another has a new leader.
+func checkLeadersHeard(routes *meta.Routes, self *meta.Node, silent quorum.List) error {
+	for i, leader := range routes.Leaders {
+		if e := routes.State.Ensemble(quorum.EnsembleID(i)); silent.Has(leader.Node) && e != nil && e.View.Has(self.ID) {
+			return fmt.Errorf("node %s cannot hear %s, which has led ensemble %d; `tutti status` says more", self.Name, names(routes.State, quorum.List{leader.Node})[0], i)
+		}
+	}
+	return nil
 }
 
 // partsOf returns one part for each process. A lost node leaves its address to its heir, and

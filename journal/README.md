@@ -31,6 +31,8 @@ An "independent" check, review or audit was made by a language model that had no
 | [F101](f101-a-script-lost-its-turn.md) | a script lost its turn at a busy key |
 | [F111](f111-a-strangers-certificate.md) | a stranger's certificate at a node's old address ended watches and failed writes |
 | [F113](f113-addresses-were-never-renewed.md) | remembered addresses were never renewed |
+| [g18](g18-versions-and-wrong-clocks.md) | a random start for versions, and why it need not be large |
+| [f120](f120-a-broken-link-stops-backups.md) | finding a coordinator for a backup when some nodes cannot reach others |
 
 | Release 0.5.0 | |
 |---|---|

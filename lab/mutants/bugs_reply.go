@@ -37,5 +37,7 @@ var replyBugs = []mutant{
 	{"pass-own-write", "a pipelined read passes its own connection's write",
 		[]edit{{"redis/resp", "c.outstanding.near(slot).Load() == 0", "c.outstanding.near(slot+1).Load() == 0"}}},
 	{"versions-restart", "giving up lost data does not start a new generation of versions",
-		[]edit{{"protocol/ensemble", "max(chosen.Seq, table.FirstSeq(p.View.Generation))", "max(chosen.Seq, table.FirstSeq(p.View.Generation)*table.Seq(max(0, -p.id)))"}}},
+		[]edit{{"protocol/ensemble", "max(chosen.Seq, p.startSeq())", "max(chosen.Seq, map[bool]Mark{true: {Seq: p.startSeq()}}[p.id == quorum.Root].Seq)"}}},
+	{"generations-start-alike", "two clusters whose clocks give them the same generation use the same versions",
+		[]edit{{"protocol/ensemble", "if p.View.Founding() && p.id != quorum.Root { return table.StartSeq", "if false { return table.StartSeq"}}},
 }

@@ -45,7 +45,7 @@ func (a *audit) timerOf(write *request, key int) *request {
 // generation whose data was given up are promised nothing but their versions.
 func (w *world) checkHistory(l *ledger, receipts map[int]table.Seq) {
 	a := &audit{w: w, place: map[*request]int{}, kept: map[writtenKey]*request{}, endShownBy: map[*request]*request{}}
-	firstSeq := table.FirstSeq(l.views[0].Generation)
+	firstSeq := w.startOf(l)
 	versions := map[table.Seq]*request{}
 	for _, r := range l.requests {
 		version, applied := receipts[r.id]
@@ -87,7 +87,11 @@ func (w *world) checkHistory(l *ledger, receipts map[int]table.Seq) {
 
 // versionOf returns the version that a write's keys have now, which is a new one if they have survived a loss.
 func (a *audit) versionOf(write *request) table.Seq {
-	return max(write.version, table.FirstSeq(a.w.ledger(write.ensemble).views[0].Generation))
+	return max(write.version, a.w.startOf(a.w.ledger(write.ensemble)))
+}
+
+func (w *world) startOf(l *ledger) table.Seq {
+	return table.StartSeq(l.views[0].Generation, uint64(w.latest.Cluster.ID))
 }
 
 func (a *audit) replay() {

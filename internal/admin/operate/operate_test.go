@@ -219,7 +219,7 @@ func TestGivingUpDataTakesAnExplicitCommand(t *testing.T) {
 	if next < 1<<50 {
 		t.Errorf("version %d may have been handed out before", next)
 	}
-	c.wantSold("seat", next>>21<<21) // That is the first seq of its generation.
+	c.wantSold("seat", c.startOf(next))
 }
 
 func wantFull(err error) error {

@@ -9,7 +9,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/repair"
-	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 type phase uint8
@@ -428,7 +427,7 @@ func (c *campaign) win(chosen Mark) {
 	p.follow(c.epoch)
 	p.campaign = nil
 	p.endRepair()
-	p.setMark(Mark{c.epoch, max(chosen.Seq, table.FirstSeq(p.View.Generation))}, c.clockOf(chosen))
+	p.setMark(Mark{c.epoch, max(chosen.Seq, p.startSeq())}, c.clockOf(chosen))
 	p.lead = newLeadership(p, c)
 	p.lead.underNewView()
 }

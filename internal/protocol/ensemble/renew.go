@@ -8,7 +8,7 @@ import (
 )
 
 // The state that survives a loss may have writes that never committed, whose seqs the lost peers went on to give to
-// others. So before the founding view ends, and any client is served, its leader gives every key the generation's first seq
+// others. So before the founding view ends, and any client is served, its leader gives every key the seq at which the generation starts
 // as its version. It does that by ordinary writes, and a successor goes on with the keys that still have old ones.
 
 // renewalBytes is about the size of one of those writes.
@@ -20,6 +20,15 @@ type renewal struct {
 	complete bool
 	// writing is set during its own writes.
 	writing bool
+}
+
+// startSeq returns the least seq from which a new leader goes on. Only a founding view may skip any,
+// and the root's are its revisions, which no client keeps.
+func (p *Peer) startSeq() table.Seq {
+	if p.View.Founding() && p.id != quorum.Root {
+		return table.StartSeq(p.View.Generation, uint64(p.env.Meta().Cluster.ID))
+	}
+	return table.FirstSeq(p.View.Generation)
 }
 
 func (p *Peer) needsRenewal() bool {
@@ -45,7 +54,7 @@ func (r *renewal) tick(l *leadership) mono.Time {
 	for ; !complete && bytes < renewalBytes && work < allowed; complete = cursor == 0 {
 		cursor = p.Keys.Scan(cursor, 1, func(e table.Entry) {
 			work++
-			if e, changed := l.expiry.horizon.Renewed(e, table.FirstSeq(p.View.Generation)); changed {
+			if e, changed := l.expiry.horizon.Renewed(e, p.startSeq()); changed {
 				changes, bytes = append(changes, e), bytes+size(e)
 			}
 		})

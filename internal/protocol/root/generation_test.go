@@ -1,6 +1,7 @@
 package root
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -29,5 +30,19 @@ func TestNoVersionRepeatsAsTheClockPassesAGenerationThatLeapt(t *testing.T) {
 	}
 	if generation, _ := generationAfterLoss(restoredAt, restoredAt+1); generation != restoredAt+1 {
 		t.Errorf("with right clocks, it leaps to %d", generation)
+	}
+}
+
+func TestClustersWithOneGenerationStartApartAndBelowTheNext(t *testing.T) {
+	const generation, clusters = 1_800_000_001, 100
+	ids, starts := rand.New(rand.NewPCG(1, 2)), map[table.Seq]bool{}
+	for range clusters {
+		start := table.StartSeq(generation, ids.Uint64())
+		if starts[start] = true; start < table.FirstSeq(generation) || start+1<<20 > table.FirstSeq(generation+1) {
+			t.Fatalf("%d leaves a right clock no room for a second's writes", start)
+		}
+	}
+	if len(starts) != clusters {
+		t.Errorf("%d clusters have %d starts", clusters, len(starts))
 	}
 }

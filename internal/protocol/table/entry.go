@@ -18,11 +18,21 @@ const (
 // Seq numbers an ensemble's writes. A key's version is the seq of the write that set it.
 type Seq uint64
 
-// FirstSeq returns the seq just before the first write of a generation, which is zero or the
-// Unix second in which it began. No ensemble makes 2^21 writes a second, so a new generation's
+// FirstSeq returns the least seq of a generation, which is zero or the
+// Unix second in which it began. No ensemble makes 2^20 writes a second, so a new generation's
 // seqs are above all that any cluster has used, even one of which nothing is left; and they
 // stay below 2^53.
 func FirstSeq(generation uint32) Seq { return Seq(generation) << 21 }
+
+// StartSeq returns the seq just before the first write of a generation, given the cluster's random id. Wrong clocks can give
+// two clusters the same generation, or ones that overlap. A version that a key had in one then matches in the other with a
+// chance of at most 2^-20, whatever the clocks did. A larger offset would overtake clocks that are right.
+func StartSeq(generation uint32, cluster uint64) Seq {
+	if generation == 0 {
+		return 0
+	}
+	return FirstSeq(generation) + Seq(cluster%(1<<20))
+}
 
 // Entry is one key as it is stored. Its slices are never modified.
 type Entry struct {

@@ -179,14 +179,14 @@ func (f *fleet) reopen() {
 	f.must(f.Redial(f.ctx(), []string{f.status().Address.String()}))
 }
 
-// noteNewVersions expects the first seq of the new generation of each key that was sold in a closed ensemble, and of no other.
+// noteNewVersions expects the start of the new generation of each key that was sold in a closed ensemble, and of no other.
 func (f *fleet) noteNewVersions() error {
 	status := f.status()
 	if len(status.Unavailable) != 1 || status.Unavailable[0].Reason != admin.Closed {
 		return fmt.Errorf("the ensembles have not all restarted: there are %d outages", len(status.Unavailable))
 	}
 	closed := status.Unavailable[0]
-	first := uint64(table.FirstSeq(closed.Generation))
+	first := uint64(table.StartSeq(closed.Generation, uint64(status.Address.Name.Cluster)))
 	f.Renewed(first)
 	for key := range f.sold {
 		if slices.Contains(closed.Ensembles, quorum.EnsembleID(slot.Ensemble(slot.Of(key), status.Ensembles.Total))) {

@@ -226,7 +226,7 @@ func (c *Client) CompareAndDelete(ctx context.Context, items ...Item) error {
 // with the same guarantees. The reply is nil, an int64, a string or a []any of these. Commands
 // that change the state of a connection, such as MULTI, are rejected: connections are shared.
 // So are INFO and all of SCRIPT but LOAD, which would answer for one node only. For SCAN, use [Client.Scan].
-// CAS.DO, MGET, EXISTS, MSET, MSETNX, DEL and UNLINK may have keys in up to 64 slots.
+// CAS.DO, MSET, MSETNX, DEL and UNLINK may have keys in up to 64 slots, and MGET and EXISTS in any number.
 func (c *Client) Do(ctx context.Context, args ...string) (any, error) {
 	return c.do(ctx, nil, args)
 }

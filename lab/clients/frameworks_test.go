@@ -3,12 +3,10 @@
 package clients
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func TestPopularLibrariesFareAsTheManualSays(t *testing.T) {
@@ -31,12 +29,10 @@ Socket.IO's emitter: no channels
 	}
 }
 
-func TestKnownL46KeyvTakesARefusalForMisses(t *testing.T) {
+func TestKeyvReadsManyKeysWithoutATag(t *testing.T) {
 	t.Parallel()
 	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 4}))
-	var missed error
 	if out := run(t, "node", "testdata/keyv-defaults.mjs", gateway); out != "ann\n" {
-		missed = fmt.Errorf("among many keys, one that is set reads as %s", out)
+		t.Errorf("among many keys, one that is set reads as %s", out)
 	}
-	knownbug.Expect(t, "L46", missed)
 }

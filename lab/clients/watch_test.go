@@ -3,8 +3,10 @@ package clients
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // listener hands over the messages of a channel until ctx ends.
@@ -109,4 +112,40 @@ func TestWatchThroughAGateway(t *testing.T) {
 			expect(`changes["key":"%sc" "value":"line\u000a"]`, row)
 		})
 	}
+}
+
+// At its defaults the library keeps 100 messages, and waits for a minute before it drops one.
+func TestKnownL46TheChannelOfGoRedisDropsChangesForASlowReader(t *testing.T) {
+	t.Parallel()
+	gateway := startGateway(t, devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1}))
+	ctx, c := devtest.Context(t), redis.NewClient(&redis.Options{Addr: gateway})
+	defer c.Close()
+	watch := c.Subscribe(ctx, "watch:")
+	defer watch.Close()
+	messages := watch.Channel(redis.WithChannelSize(1), redis.WithChannelSendTimeout(time.Millisecond))
+	readUpTo := func(text string) (read string) {
+		for !strings.Contains(read, text) {
+			select {
+			case message := <-messages:
+				read += message.Payload
+			case <-time.After(100 * time.Millisecond):
+				c.Set(ctx, "last", text, 0)
+			case <-ctx.Done():
+				t.Fatalf("%s never came", text)
+			}
+		}
+		return read
+	}
+	readUpTo("ready")
+	var missed error
+	for try := 0; try < 10 && missed == nil; try++ {
+		sold := fmt.Sprint("sold", try)
+		time.Sleep(600 * time.Millisecond) // Progress fills the channel.
+		devtest.Must(t, c.Set(ctx, "seat", sold, 0).Err())
+		time.Sleep(300 * time.Millisecond)
+		if !strings.Contains(readUpTo(fmt.Sprint("later", try)), sold) {
+			missed = errors.New("a later change has come, and the sale has not")
+		}
+	}
+	knownbug.Expect(t, "L46", missed)
 }

@@ -155,7 +155,7 @@ func (c *Coordinator) divide() {
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return slots[a] - slots[b] })
 	c.parts = c.usual.parts[:0]
-	for from, to := 0, 0; from < len(order) && len(c.parts) <= MaxSlots; from = to {
+	for from, to := 0, 0; from < len(order) && (len(c.parts) <= MaxSlots || c.OnlyReads()); from = to {
 		c.parts = slices.Grow(c.parts, 1)[:len(c.parts)+1]
 		p := &c.parts[len(c.parts)-1]
 		for p.Slot = slots[order[from]]; to < len(order) && slots[order[to]] == p.Slot; to++ {
@@ -185,10 +185,10 @@ func (c *Coordinator) Needs() (bytes int) {
 // Start returns the first steps.
 func (c *Coordinator) Start() []Step {
 	switch {
-	case len(c.parts) > MaxSlots:
-		c.end(Answered, Result{Error: errManySlots.Error()})
 	case c.OnlyReads():
 		c.look(0)
+	case len(c.parts) > MaxSlots:
+		c.end(Answered, Result{Error: errManySlots.Error()})
 	default:
 		c.open()
 	}

@@ -33,9 +33,9 @@ const (
 	// longestTurn is how long a login keeps others from asking the cluster. Silent nodes can make its answer take much longer.
 	// A node checks a wrong password in less, so the gateway's queue there does not grow.
 	longestTurn = 50 * time.Millisecond
-	// leastTimeToAsk is what a login must have left, for the cluster to be asked. A question that is given up stays in
-	// the node's queue for this address, and a stream of those would leave no later one time for its answer.
-	leastTimeToAsk = 250 * time.Millisecond
+	// askFor is how long the cluster has to judge a password, though the login has been answered by then. A distant one
+	// with a silent node needs more than a login's time. So does the last of a long queue of callers, which try again.
+	askFor = 3 * answerWithin
 )
 
 var (
@@ -84,7 +84,10 @@ type accounts struct {
 	guessers           guessers
 	refusals           refusals
 	probe              revisionProbe
-	askingLate         chan struct{}
+	// opening counts the questions about new passwords, which end with life.
+	opening sync.WaitGroup
+	life    context.Context
+	end     context.CancelFunc
 
 	mu    sync.Mutex
 	known map[[sha256.Size]byte]*account
@@ -95,7 +98,7 @@ type accounts struct {
 func newAccounts(cfg Config) *accounts {
 	a := &accounts{cfg: cfg, asking: make(chan struct{}, 1), known: make(map[[sha256.Size]byte]*account)}
 	a.guessing, a.arriving = make(chan struct{}, 1), make(chan struct{}, 1)
-	a.askingLate = make(chan struct{}, 1)
+	a.life, a.end = context.WithCancel(context.Background())
 	a.refusals.byKey = make(map[[sha256.Size]byte]refused)
 	a.revoked = make(map[[sha256.Size]byte]meta.Revision)
 	a.probe.place.Store(uint64(rand.Int32())) // or all gateways would ask the same node
@@ -206,12 +209,7 @@ func (a *accounts) login(deadline time.Time, from netip.Addr, user, password str
 		kind, patience = a.guessing, brief.Done()
 	}
 	var held []chan struct{}
-	endTurn := sync.OnceFunc(func() {
-		for _, turn := range held {
-			<-turn
-		}
-	})
-	defer endTurn()
+	defer func() { giveUp(held) }()
 	for _, turn := range [...]chan struct{}{kind, a.asking} {
 		select {
 		case turn <- struct{}{}:
@@ -224,14 +222,47 @@ func (a *accounts) login(deadline time.Time, from netip.Addr, user, password str
 		}
 		patience = ctx.Done()
 	}
-	if time.Until(deadline) < leastTimeToAsk {
-		a.askForNextTry(from, user, password)
-		return nil, errBusy
-	}
 	if a.full() {
 		return nil, errManyAccounts
 	}
-	defer time.AfterFunc(longestTurn, endTurn).Stop()
+	type result struct {
+		opened  *account
+		refusal *wire.Error
+	}
+	// The turn goes with the question, whose account is there for the caller's next try if this one has run out of time.
+	done, turn := make(chan result), held
+	held = nil
+	endTurn := sync.OnceFunc(func() { giveUp(turn) })
+	a.opening.Go(func() {
+		defer time.AfterFunc(longestTurn, endTurn).Stop()
+		opened, refusal := a.ask(key, from, user, password)
+		endTurn()
+		select {
+		case done <- result{opened, refusal}:
+		case <-ctx.Done():
+			if opened != nil {
+				a.release(opened)
+			}
+		}
+	})
+	select {
+	case r := <-done:
+		return r.opened, r.refusal
+	case <-ctx.Done():
+		return nil, errNoReply
+	}
+}
+
+func giveUp(turns []chan struct{}) {
+	for _, turn := range turns {
+		<-turn
+	}
+}
+
+// ask opens and keeps an account, or notes why it cannot.
+func (a *accounts) ask(key [sha256.Size]byte, from netip.Addr, user, password string) (*account, *wire.Error) {
+	ctx, cancel := context.WithTimeout(a.life, askFor)
+	defer cancel()
 	created, refusal := a.open(ctx, key, user, password)
 	if refusal != nil {
 		if refusal.Code == wire.WrongPass {
@@ -241,22 +272,6 @@ func (a *accounts) login(deadline time.Time, from netip.Addr, user, password str
 	}
 	a.guessers.remove(from)
 	return a.add(key, created)
-}
-
-// askForNextTry opens the account of a login that has run out of time, unless that is being done for another.
-// In a long queue of callers who try again, no login would otherwise ever have time to ask.
-func (a *accounts) askForNextTry(from netip.Addr, user, password string) {
-	select {
-	case a.askingLate <- struct{}{}:
-	default:
-		return
-	}
-	go func() {
-		defer func() { <-a.askingLate }()
-		if opened, _ := a.login(time.Now().Add(answerWithin), from, user, password); opened != nil {
-			a.release(opened)
-		}
-	}()
 }
 
 // add keeps a new account, unless logins that were under way beside it have opened the same one, or taken the last place.
@@ -437,8 +452,8 @@ func (a *accounts) closeUnused(after time.Duration) {
 }
 
 func (a *accounts) close() {
-	a.askingLate <- struct{}{}
-	defer func() { <-a.askingLate }()
+	a.end()
+	a.opening.Wait()
 	for _, cluster := range a.clients() {
 		cluster.Close()
 	}

@@ -37,7 +37,7 @@ func TestSubscribersThatAreBehindTogetherPayForOneCopy(t *testing.T) {
 	}
 	for i, s := range all[1:] {
 		got := 0
-		s.Run(t.Context(), func(messages []resp.Message) bool {
+		s.run(t.Context(), func(messages []resp.Message) bool {
 			for _, message := range messages {
 				if !bytes.Contains(message.Head, []byte(key(got))) {
 					t.Fatalf("message %d is %s", got, message.Head)
@@ -99,7 +99,7 @@ func burstInManyMirrors(t *testing.T, valueBytes int) (err error) {
 		close(begin)
 		synctest.Wait()
 		got := 0
-		prompt.Run(t.Context(), func(messages []resp.Message) bool {
+		prompt.run(t.Context(), func(messages []resp.Message) bool {
 			got += len(messages)
 			return got < changes
 		})

@@ -63,7 +63,12 @@ func TestTheCallerWithTheMostMirrorsPaysForAShortage(t *testing.T) {
 	subscribed := 0
 	for ; subscribed <= 2*mirrorsThatFit; subscribed++ {
 		greedy.send(fmt.Sprint("SUBSCRIBE watch:", subscribed))
-		if strings.HasPrefix(reply(greedy), "NOTAPPLIED") {
+		began, refused := fmt.Sprintf(`[message watch:%d {"type":"start"`, subscribed), fmt.Sprintf(`[message watch:%d {"type":"error"`, subscribed)
+		got := greedy.reply()
+		for !strings.HasPrefix(got, began) && !strings.HasPrefix(got, refused) {
+			got = greedy.reply()
+		}
+		if strings.Contains(got, errManyMirrors.Error()) {
 			break
 		}
 	}

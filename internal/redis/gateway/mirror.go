@@ -15,8 +15,8 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/redis/resp"
-	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
 const (
@@ -36,7 +36,7 @@ const (
 )
 
 var (
-	errManyMirrors = wire.Errorf(wire.TryAgain, "this gateway has no room for another watch, and this client has the most")
+	errManyMirrors = errors.New("this gateway has no room for another watch, and this client has the most")
 	errMirrorSize  = errors.New("the watched keys do not fit in this gateway's memory: watch a longer prefix, or use more gateways")
 )
 
@@ -107,17 +107,40 @@ type mirrored struct {
 	bytes, length int
 }
 
-// Subscribe implements resp.Upstream.
-func (c *caller) Subscribe(prefix string, borrow func(bytes int) bool) (resp.Subscription, *wire.Error) {
-	ctx, cancel := context.WithTimeout(context.Background(), answerWithin)
+// Subscribe implements resp.Upstream. Redis has no passing error for SUBSCRIBE, so libraries that subscribe again by themselves
+// crash at one, or give up unseen. Until the watch can begin, it therefore looks as a running one does in an outage.
+func (c *caller) Subscribe(prefix string, borrow func(bytes int) bool) resp.Subscription {
+	return func(ctx context.Context, send func(messages []resp.Message) bool) bool {
+		defer borrow(0)
+		for ctx.Err() == nil && borrow(subscriptionOverhead) {
+			switch s, err := c.trySubscribe(ctx, prefix, borrow); {
+			case s != nil:
+				return s.run(ctx, send)
+			case err != nil:
+				send([]resp.Message{{Head: errorMessage(err)}})
+				return true
+			case !send([]resp.Message{{Head: progressMessage(time.Time{})}}):
+				return true
+			}
+		}
+		return ctx.Err() != nil
+	}
+}
+
+// trySubscribe returns neither, after a while, if the watch may yet begin.
+func (c *caller) trySubscribe(ctx context.Context, prefix string, borrow func(int) bool) (*subscription, error) {
+	ctx, cancel := context.WithTimeout(ctx, progressEvery)
 	defer cancel()
-	cluster, err := c.cluster(ctx)
-	if err != nil {
-		return nil, err
+	cluster, _ := c.cluster(ctx)
+	if cluster == nil {
+		if refusal := nodeError(c.account.lastTrouble()); refusal != nil && mux.IsMismatch(refusal.String()) {
+			return nil, errors.New(refusal.Text)
+		}
+		return nil, nil
 	}
 	all, id := c.gateway.mirrors, mirrorID{cluster, prefix}
 	if !all.await(ctx, id, c.charged) {
-		return nil, errBusy
+		return nil, nil
 	}
 	return all.subscribe(id, c.charged, borrow)
 }
@@ -154,7 +177,7 @@ func (all *mirrors) await(ctx context.Context, id mirrorID, charged *fair.Accoun
 	return entered || all.known[id] != nil
 }
 
-func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(int) bool) (resp.Subscription, *wire.Error) {
+func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(int) bool) (*subscription, error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	now := time.Now()

@@ -28,3 +28,16 @@ func TestSubscribersWhoWaitForOneWatchPayForItOnce(t *testing.T) {
 		c.awaitMessage("snapshot")
 	}
 }
+
+func TestASubscriptionWaitsForTheClusterAndEndsOnlyIfThatIsTheWrongOne(t *testing.T) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	right := deafCaller(t, startGateway(t, Config{Addrs: []string{l.Addr().String()}}), "SUBSCRIBE watch:a")
+	wrong := deafCaller(t, startGateway(t, Config{Addrs: []string{"0123456789abcdef@" + l.Addr().String()}}), "SUBSCRIBE watch:a")
+	for _, c := range []*testCaller{right, wrong} {
+		c.expect("[subscribe watch:a 1]", `[message watch:a {"type":"progress","as_of":null}]`)
+	}
+	startNode(t, l, nil)
+	right.awaitMessage("start")
+	wrong.awaitMessage("error")
+}

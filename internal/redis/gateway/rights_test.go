@@ -26,7 +26,9 @@ type judge struct {
 	revision atomic.Uint64
 	// silent keeps named users waiting, and waiting is set once it has.
 	silent, waiting atomic.Bool
-	grant           *auth.Grant
+	// distance delays each login of a named user.
+	distance atomic.Int64
+	grant    *auth.Grant
 }
 
 func (j *judge) Self() quorum.NodeID { return j.id }
@@ -48,7 +50,7 @@ func startJudges(t *testing.T) (judges []*judge, _ *accounts) {
 		front := resp.NewServer(resp.Config{Backend: j, Dev: true, Authenticate: func(_, _ string) *auth.Grant {
 			return map[uint64]*auth.Grant{2: j.grant}[j.revision.Load()]
 		}, AwaitUsers: func(ctx context.Context) error {
-			if j.silent.Load() {
+			if time.Sleep(time.Duration(j.distance.Load())); j.silent.Load() {
 				j.waiting.Store(true)
 				<-ctx.Done()
 			}
@@ -204,5 +206,18 @@ func TestARevokedUsersRetriesHardlyDelayOthers(t *testing.T) {
 		if time.Sleep(trustFor); asked > 20 || took > 5100*time.Millisecond || r.stands(key) {
 			t.Errorf("5 s of retries took %v and %d questions, and the refusal still stands: %v", took, asked, r.stands(key))
 		}
+	})
+}
+
+func TestAUserGetsInAtALaterTryIfTheClustersAnswerOutlastsEachLogin(t *testing.T) {
+	t.Parallel()
+	judges, a := startJudges(t)
+	const patience = 300 * time.Millisecond
+	for _, j := range judges {
+		j.distance.Store(int64(2 * patience))
+	}
+	await(t, "the user is in", func() bool {
+		_, err := a.login(time.Now().Add(patience), netip.Addr{}, "ann", "right")
+		return err == nil
 	})
 }

@@ -175,8 +175,8 @@ func (s *subscription) fail(err error) {
 	s.wake()
 }
 
-// Run implements resp.Subscription.
-func (s *subscription) Run(ctx context.Context, send func(messages []resp.Message) bool) bool {
+// run is as a resp.Subscription.
+func (s *subscription) run(ctx context.Context, send func(messages []resp.Message) bool) bool {
 	defer s.mirror.remove(s)
 	for {
 		select {

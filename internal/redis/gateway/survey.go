@@ -197,7 +197,7 @@ func (c *caller) Scan(arrived time.Time, cursor uint64, count, wanted int, optio
 			for _, key := range found {
 				slots[slot.Of(key)] = true
 			}
-			// Libraries pass each page to MGET or DEL, so it should not have more slots than those take.
+			// Libraries pass each page to DEL, so it should not have more slots than that takes.
 			mayOverflow := len(slots) > 0 && len(slots)+slot.Count/cluster.ensembles >= basket.MaxSlots
 			if cursor >= end || len(keys) >= count || mayOverflow || time.Since(began) > scanFor || !c.passFence(cluster.scanning(cursor), began.Add(scanFor)) {
 				break

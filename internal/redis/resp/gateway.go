@@ -66,8 +66,8 @@ type Upstream interface {
 	Login(arrived time.Time, remoteAddr, user, password string) (*auth.Grant, *wire.Error)
 	// Logout gives up the credentials, if any.
 	Logout()
-	// Subscribe starts a watch. What waits for the caller is borrowed by setting the size of one loan.
-	Subscribe(prefix string, borrow func(bytes int) bool) (Subscription, *wire.Error)
+	// Subscribe returns a watch, which must end before the next Login or Logout. What waits for the caller is borrowed by setting the size of one loan.
+	Subscribe(prefix string, borrow func(bytes int) bool) Subscription
 	// Count returns the number of keys in the cluster.
 	Count(arrived time.Time) (int, *wire.Error)
 	// Flush empties the cluster.

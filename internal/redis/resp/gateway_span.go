@@ -28,7 +28,11 @@ func (g *forwarder) span() *wire.Error {
 	f := g.encode(job{slot: slot.Of(request.Key), writes: call.Spec.Writes})
 	f.Uses = slices.Grow(f.Uses, len(request.Clauses)+2)
 	f.Uses.AddBasket(request)
-	coordination := call.Cost() + (spanCopies-1)*call.Bytes() + spanBytes*min(len(request.Clauses), basket.MaxSlots)
+	steps := len(request.Clauses)
+	if f.Writes {
+		steps = min(steps, basket.MaxSlots)
+	}
+	coordination := call.Cost() + (spanCopies-1)*call.Bytes() + spanBytes*steps
 	f.ReplyLimit += coordination
 	f.coordination = coordination + f.Uses.Bytes()
 	f.request.cost += f.coordination

@@ -15,12 +15,9 @@ import (
 // This file gives a gateway's callers watches in the form of Redis's pub/sub, which every client
 // library speaks. A subscription to the channel "watch:" + prefix is a watch of that prefix.
 
-// Subscription is one caller's watch in a gateway.
-type Subscription interface {
-	// Run sends messages, which never change, until ctx ends or send reports false. It returns false
-	// if the caller has fallen too far behind, and must be cut off. It must be called exactly once.
-	Run(ctx context.Context, send func(messages []Message) bool) bool
-}
+// Subscription is one caller's watch in a gateway. It sends messages, which never change, until ctx ends or send reports false.
+// It returns false if the caller has fallen too far behind, and must be cut off.
+type Subscription func(ctx context.Context, send func(messages []Message) bool) bool
 
 // Message is Head followed by Pieces. Those let subscribers share the bytes of a large one.
 type Message struct {
@@ -64,13 +61,9 @@ func (g *forwarder) subscribe(args command.Args) *wire.Error {
 		if len(c.subscriptions) >= maxChannels {
 			return errManyChannels
 		}
-		subscription, err := g.upstream.Subscribe(channel[len(channelPrefix):], c.budget.Borrower())
-		if err != nil {
-			return err
-		}
 		confirmChannel(c.out, "subscribe", channel, len(c.subscriptions)+1)
 		c.settle()
-		c.subscriptions.start(channel, subscription, c.outlet(), c.resp3)
+		c.subscriptions.start(channel, g.upstream.Subscribe(channel[len(channelPrefix):], c.budget.Borrower()), c.outlet(), c.resp3)
 	}
 	return nil
 }
@@ -96,7 +89,7 @@ func (all *subscriptions) start(channel string, subscription Subscription, to ou
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		if !subscription.Run(ctx, send) {
+		if !subscription(ctx, send) {
 			to.cutOff()
 		}
 	}()

@@ -33,6 +33,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [F113](f113-addresses-were-never-renewed.md) | remembered addresses were never renewed |
 | [g18](g18-versions-and-wrong-clocks.md) | a random start for versions, and why it need not be large |
 | [f120](f120-a-broken-link-stops-backups.md) | finding a coordinator for a backup when some nodes cannot reach others |
+| [l46](l46-keyv-and-wide-reads.md), [f112](f112-logins-at-a-distant-gateway.md), [f114](f114-subscribing-in-an-outage.md) | reads of many slots, and their cost; logins at a distant gateway; subscribing in an outage |
 
 | Release 0.5.0 | |
 |---|---|

@@ -153,7 +153,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: An import or a delete has not finished, so its prefix refuses clients.
+          summary: A prefix refuses clients, since its import or delete has not finished, or it has not been opened since.
           action: Run "tutti status", which names the prefix and the way out.
 
       - alert: TuttiUpgradeHalfDone

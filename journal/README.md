@@ -34,6 +34,10 @@ An "independent" check, review or audit was made by a language model that had no
 | [g18](g18-versions-and-wrong-clocks.md) | a random start for versions, and why it need not be large |
 | [f120](f120-a-broken-link-stops-backups.md) | finding a coordinator for a backup when some nodes cannot reach others |
 | [l46](l46-keyv-and-wide-reads.md), [f112](f112-logins-at-a-distant-gateway.md), [f114](f114-subscribing-in-an-outage.md) | reads of many slots, and their cost; logins at a distant gateway; subscribing in an outage |
+| [jobs-that-are-remembered](jobs-that-are-remembered.md) | where past imports and deletes are kept; what a stale or repeated command does |
+| [f05](f05-a-command-cut-off-in-its-count.md), [f06](f06-a-stalled-begin.md), [f07](f07-a-second-import.md), [f08](f08-a-second-delete-after-a-loss.md), [f09](f09-an-import-across-a-loss.md) | imports and deletes that stalled, were repeated, or ran across a loss |
+| [f04](f04-an-export-forgets-later-sales.md), [f10](f10-an-export-of-half-a-pool.md), [f11](f11-a-pool-with-an-old-capacity.md), [f12](f12-an-import-overfills-a-pool.md), [f13](f13-another-shows-refunded-claim.md) | exports that forgot later sales, and pools that shows share |
+| [f14](f14-a-total-row.md), [f15](f15-a-joined-csv-file.md) | CSV files with a stray row, or joined from two |
 
 | Release 0.5.0 | |
 |---|---|

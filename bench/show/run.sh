@@ -40,6 +40,7 @@ timed calm sleep 5
 for ((took = 0; took == 0 || SECONDS + took < end; took = SECONDS - began + 1)); do
 	began=$SECONDS
 	timed import "$tutti" import show.jsonl
+	"$tutti" open --prefix old: >/dev/null
 	rm -rf backup
 	timed backup "$tutti" backup backup
 	timed export "$tutti" export backup --prefix old:

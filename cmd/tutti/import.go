@@ -22,7 +22,11 @@ something else, or if its prefix has other keys. Every key gets a new version, a
 gets the time that it had left.
 
 The prefix refuses clients until the import has finished. If this is interrupted, run it again,
-and it goes on where it stopped. "tutti delete" gives the import up.`,
+and it goes on where it stopped. Once it has finished, the same file writes nothing more.
+
+An export lacks what was sold after its backup, so its prefix stays closed even then. Put those
+sales back through "tutti gateway --replay", and run "tutti open --prefix". A CSV file's keys are
+guarded, and its prefix opens at once.`,
 		Example: "  tutti import e01.jsonl\n  tutti import seats.csv --prefix 'seat:e02:'",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -33,8 +37,11 @@ and it goes on where it stopped. "tutti delete" gives the import up.`,
 	})
 	// --merge adds a file to keys that are in use; there is no gain to measure. It is off because clients are refused those keys
 	// meanwhile. Give it to add rows to a show. See journal/one-show.md.
-	flags.BoolVar(&options.Merge, "merge", false, "let the prefix have other keys, which are kept, but closed to clients meanwhile")
-	onlyAsFlags(cmd, "prefix", "merge")
+	flags.BoolVar(&options.Merge, "merge", false, "let the prefix have other keys, which are kept, but closed to clients meanwhile; a CSV file then needs --prefix")
+	// --again is off because a command that is repeated by mistake would undo refunds; there is no gain to measure. Give it to put
+	// back keys that have been lost since. See journal/jobs-that-are-remembered.md.
+	flags.BoolVar(&options.Again, "again", false, "write the missing keys although this file has been imported before")
+	onlyAsFlags(cmd, "prefix", "merge", "again")
 	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, args []string) (err error) {
 		file := os.Stdin
 		if args[0] != "-" {

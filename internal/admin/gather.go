@@ -122,7 +122,7 @@ func (s *Server) report() *report {
 		switch {
 		case p.Serving:
 			r.Leads = append(r.Leads, lead{p.ID, p.Leader.Number, p.View.Version, p.Keys, p.Bytes, p.Reads, p.Writes, p.Behind, p.Debts, status.Closed[p.ID]})
-			r.ClosedPrefixes.addEnsemble(p.Closed)
+			r.ClosedPrefixes.addEnsemble(p.ID, p.Closed)
 		case !p.Proven || !p.Marked || len(p.WaitingFor) > 0:
 			r.Unsettled = append(r.Unsettled, unsettled{p.ID, !p.Proven, !p.Marked, p.WaitingFor, p.Resumes, p.Waited, p.ResumesIn})
 		}

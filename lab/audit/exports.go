@@ -60,6 +60,7 @@ func exports(s *story) {
 	c.says("OK", "POOL.SET {parking} 6")
 	out, code := importOf(lines)
 	expect("P170", code == 0, "in %s, the import exits %d: %s", s.name, code, oneLine(out))
+	s.require("open", "--prefix", "show:")
 	c.says("[10 4 3]", "POOL.GET show:{floor}")
 	c.says("[6 0 6]", "POOL.GET {parking}")
 	s.settle("P170", c.Proc, "after the import")

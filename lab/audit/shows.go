@@ -35,6 +35,8 @@ func showOutAndIn(s *story) {
 	size := ask(patience, g, "DBSIZE")
 	expect("P172", size == int64(otherSeats), "in %s, the delete left %v keys, where the other show has %d", s.name, size, otherSeats)
 	s.interruptAndFinish("import", file)
+	dialogue{g, "P171"}.says("PREFIXCLOSED", "GET %s", show[0])
+	s.require("open", "--prefix", "show:")
 	stop()
 
 	s.settle("P170 P172", g, "after the import")

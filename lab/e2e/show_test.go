@@ -24,7 +24,6 @@ import (
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/bulk"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/lab/devtest"
 )
 
@@ -135,7 +134,7 @@ func (s stopping) Each(_ bulk.Task, do func(int) error) (err error) {
 	return err
 }
 
-// interrupt runs the import, or else the delete, until it comes to an order in the sixth ensemble.
+// interrupt runs the import and opens the show, or else runs the delete, until it comes to an order in the sixth ensemble.
 func (s staged) interrupt(imports bool, verb bulk.Verb) {
 	s.t.Helper()
 	c, err := admin.NewClient(s.Address(), auth.Client{})
@@ -143,7 +142,9 @@ func (s staged) interrupt(imports bool, verb bulk.Verb) {
 	defer c.Close()
 	cluster, err := c.Transfer(s.ctx)
 	devtest.Must(s.t, err)
-	command := &bulk.Command{Cluster: stopping{s.ctx, cluster, verb, 5}, Job: kv.Job{Prefix: []byte("e1:")}}
+	command, err := bulk.Start(stopping{s.ctx, cluster, verb, 5}, rand.Uint64()|1)
+	devtest.Must(s.t, err)
+	command.Prefix = []byte("e1:")
 	run := command.Delete
 	if imports {
 		file, err := os.Open(s.file)
@@ -155,9 +156,23 @@ func (s staged) interrupt(imports bool, verb bulk.Verb) {
 		command.Job, command.Items = show.Job, show
 		run = command.Import
 	}
-	if _, err := run(); !errors.Is(err, errKilled) {
+	_, _, err = run()
+	if err == nil {
+		command, err = bulk.Start(stopping{s.ctx, cluster, verb, 5}, rand.Uint64()|1)
+		devtest.Must(s.t, err)
+		command.Prefix = []byte("e1:")
+		_, err = command.Open(false)
+	}
+	if !errors.Is(err, errKilled) {
 		s.t.Fatalf("the command ends with %v", err)
 	}
+}
+
+// bringIn imports an export, and opens the show.
+func (s staged) bringIn(arguments string) {
+	s.t.Helper()
+	s.says("import "+arguments, "Imported")
+	s.says("open --prefix e1:", "is open to clients")
 }
 
 func (s staged) expectClosed() {
@@ -181,7 +196,9 @@ func (s staged) expectClosed() {
 	s.expect("GET other2", "<nil>")
 	s.expect("SCAN 0 MATCH other*", "[")
 	s.says("status", `the prefix "e1:" refuses clients in 8 of 8 ensembles`)
-	s.says("status", "tutti delete --prefix 'e1:' --yes")
+	if out := s.tutti("status"); strings.Contains(out, "until its delete") != strings.Contains(out, "tutti delete --prefix 'e1:' --yes") {
+		s.t.Errorf("a delete must be advised just if one is unfinished, and the status is:\n%s", out)
+	}
 }
 
 func TestAShowThatIsExportedDeletedAndImportedReadsAsItDidAndGoesOnSelling(t *testing.T) {
@@ -195,6 +212,7 @@ func TestAShowThatIsExportedDeletedAndImportedReadsAsItDidAndGoesOnSelling(t *te
 	s.says("delete --prefix e1:", "has 3,312 keys")
 	s.expect("GET e1:plain", "x")
 	s.says("import "+s.file, "there already")
+	s.tutti("open --prefix e1:")
 	s.says("delete --prefix e1: --yes", "Deleted 3,312 keys")
 	s.says("delete --prefix e1: --yes", "no keys to delete")
 	s.expect("EXISTS e1:plain e1:{row0}:0 e1:{ga} order:{ga}1 e1:{ann} e1:{s}c", "0")
@@ -208,7 +226,7 @@ func TestAShowThatIsExportedDeletedAndImportedReadsAsItDidAndGoesOnSelling(t *te
 	s.do("DEL e1:plain", "SET e1:stranger x")
 	s.fails("import "+s.file, "has other keys than the file's, 1 in all")
 	s.expect("EXISTS e1:{row0}:0", "0")
-	s.says("import --merge "+s.file, "Imported")
+	s.bringIn("--merge " + s.file)
 	s.expect("DEL e1:stranger", "1")
 	s.expectAsExported()
 
@@ -220,6 +238,61 @@ func TestAShowThatIsExportedDeletedAndImportedReadsAsItDidAndGoesOnSelling(t *te
 	s.expect("CAS.DO req:7 IFVER e1:{row0}:0 0 SET e1:{row0}:0 twice", "[0 1]")
 	s.expect("CAS.DO req:8 IFEQ e1:{row0}:1 fan1 SET e1:{row0}:1 sold PERSIST e1:{ga}1 TAKE e1:{ga} e1:{ga}new 97", "[1 ")
 	s.expect("POOL.TAKE e1:{ga} e1:{ga}more 1", "<nil>")
+}
+
+func TestAnExportsImportStaysClosedForAReplayAndNoCommandIsDoneTwice(t *testing.T) {
+	s := startStaged(t)
+	sale := " IFVER e1:{a}late 0 IFVER e1:{b}late 0 SET e1:{a}late ann SET e1:{b}late ann TAKE e1:{ga} e1:{ga}late 97"
+	s.expect("CAS.DO ann"+sale, "[1 ")
+	s.tutti("delete --prefix e1: --yes")
+	s.says("import "+s.file, "as they were at 20")
+	s.expect("CAS.DO bob"+sale, "PREFIXCLOSED")
+	s.says("status", "put back: tutti open --prefix 'e1:'")
+	s.says("import "+s.file, "Use fresh request keys")
+
+	replay, err := client.Dial(s.ctx, client.Options{Addrs: s.Address(), Replay: true})
+	devtest.Must(t, err)
+	defer replay.Close()
+	for _, request := range []string{"CAS.DO replay:ann" + sale, "EVAL redis.call('SET',KEYS[1],'y') 1 e1:plain", "DELIFEQ e1:{row0}:0 fan0"} {
+		_, err := replay.Do(s.ctx, strings.Fields(request)...)
+		devtest.Must(t, err)
+	}
+	s.says("open --prefix e1:", "is open to clients")
+	s.expect("CAS.DO bob"+sale, "[0 1]")
+	s.expect("GET e1:plain", "y")
+
+	// A backup remembers the jobs too.
+	restored := staged{fed{Cluster: devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 3, Backup: s.backUp()}), t: t, ctx: s.ctx}, s.file}
+	restored.connect()
+	for _, s := range []staged{s, restored} {
+		s.do("SET e1:plain x")
+		s.fails("import --merge "+s.file, "1 of its keys have gone")
+		s.expect("EXISTS e1:{row0}:0", "0")
+	}
+	s.tutti("delete --prefix e1: --yes")
+	s.do("CAS.SET e1:new 0 cy")
+	s.fails("delete --prefix e1: --yes", "may be new sales")
+	s.says("delete --prefix e1: --yes --again", "Deleted 1 key")
+}
+
+func TestNoExportHasAPartOfAPoolThatAJobHasHalfDone(t *testing.T) {
+	s := startStaged(t)
+	s.tutti("delete --prefix e1: --yes")
+	s.tutti("delete --prefix shared --yes")
+	s.tutti("import " + s.file)
+	s.expect("POOL.TAKE shared{s} e2:{s}new 1", "PREFIXCLOSED")
+	dir := s.backUp()
+	for _, prefix := range []string{"order:", "e2:", "shared"} {
+		if _, err := s.Exec(s.ctx, "export", dir, "--prefix", prefix); err == nil || !strings.Contains(err.Error(), "taken during the import") {
+			t.Errorf("the export of %s ends with %v", prefix, err)
+		}
+	}
+	s.export("other")
+	restored := staged{fed{Cluster: devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 3, Backup: dir}), t: t, ctx: s.ctx}, s.file}
+	restored.connect()
+	restored.expect("POOL.GET shared{s}", "PREFIXCLOSED")
+	restored.bringIn(s.file)
+	restored.expect("POOL.GET shared{s}", "[10 0 9")
 }
 
 func TestAPrefixStaysClosedUntilItsDeleteOrImportHasFinished(t *testing.T) {
@@ -248,7 +321,7 @@ func TestAPrefixStaysClosedUntilItsDeleteOrImportHasFinished(t *testing.T) {
 	restored := staged{fed{Cluster: devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 3, Backup: dir}), t: t, ctx: s.ctx}, s.file}
 	restored.connect()
 	restored.says("status", "refuses clients in 3 of 3 ensembles")
-	restored.says("import "+s.file, "Imported")
+	restored.bringIn(s.file)
 	restored.expectAsExported()
 
 	// Once clients have been let in anywhere, no run writes again.
@@ -285,7 +358,8 @@ func TestAHalfImportedShowStaysClosedThroughALossOfData(t *testing.T) {
 			if _, err := s.Exec(s.ctx, "export", s.backUp(), "--prefix", "e1:"); err == nil || !strings.Contains(err.Error(), "taken during the import") {
 				t.Errorf("the export of half a show ends with %v", err)
 			}
-			s.says("import "+s.file, "Imported")
+			s.fails("open --prefix e1:", "has not finished")
+			s.bringIn(s.file)
 			s.says("delete --prefix e1:{row", "has 3,000 keys")
 		})
 	}
@@ -323,7 +397,11 @@ func TestASubscriberSeesNoHalfShowAndAFeedSeesEveryChange(t *testing.T) {
 		} else if step == 2 {
 			break
 		}
-		s.tutti([]string{"delete --prefix e1: --yes", "import " + s.file}[step])
+		if step == 0 {
+			s.tutti("delete --prefix e1: --yes")
+		} else {
+			s.bringIn(s.file)
+		}
 		step, current = step+1, time.Now()
 	}
 	causes := map[any]int{}
@@ -347,26 +425,26 @@ func TestAnImportTakesNoHoldForItsSaleAndRevivesNoOtherShowsClaim(t *testing.T) 
 	s.file = filepath.Join(t.TempDir(), "later.jsonl")
 	devtest.Must(t, os.WriteFile(s.file, []byte(s.export("e1:")), 0o600))
 	s.tutti("delete --prefix e1: --yes")
-	s.tutti("import " + held)
-	s.fails("import "+s.file, `the key "e1:{ga}1" exists already, with another value, timer or guard`)
+	s.bringIn(held)
+	s.fails("import "+s.file, `the key "e1:{ga}1" exists already, with another value or timer`)
 
 	s.tutti("delete --prefix e1: --yes")
 	s.tutti("delete --prefix e2: --yes")
 	s.do("POOL.SET shared{s} 7")
-	s.tutti("import " + s.file)
+	s.bringIn(s.file)
 	s.expect("POOL.GET shared{s}", "[7 0 4")
 	s.expect("POOL.GET limit{bob}", "[6 0 1")
 
 	// Its claims would fit batch by batch, but not together.
 	s.tutti("delete --prefix e1:{ga} --yes")
 	s.do("POOL.SET e1:{ga} 400", "POOL.TAKE e1:{ga} e1:{ga}others 100")
-	s.fails("import --merge "+s.file, "nothing was changed: line")
+	s.fails("import --merge --again "+s.file, "nothing was changed: line")
 	s.expect("POOL.GET e1:{ga}", "[400 0 100")
 
 	// A pool that has gone comes back whole.
 	s.tutti("delete --prefix e1: --yes")
 	s.tutti("delete --prefix shared --yes")
-	s.tutti("import " + s.file)
+	s.bringIn(s.file)
 	s.expect("POOL.GET shared{s}", "[10 0 9")
 }
 
@@ -418,6 +496,7 @@ func TestOnlyAnAdminImportsOrDeletes(t *testing.T) {
 	devtest.Must(t, os.WriteFile(file, []byte("key,value\ne1:a,x\ne1:b,y\n"), 0o600))
 	asWriter := " --password-file " + filepath.Join(credentials, "write.password")
 	s.fails("import "+file+asWriter, "admin")
+	s.fails("import --merge "+file, "say which with --prefix")
 	s.says("import "+file, "Imported 2 keys")
 	s.fails("delete --prefix e1: --yes"+asWriter, "admin")
 	s.fails("delete --prefix= --yes", "the prefix is empty")
@@ -444,9 +523,9 @@ func TestNobodySeesHalfAShowWhileCommandsAndNodesAreKilled(t *testing.T) {
 			}
 		}
 	})
-	for round := range 6 {
-		command := strings.Fields([]string{"delete --prefix e1: --yes", "import " + s.file}[round%2])
-		victim := s.Nodes()[round%3]
+	for round := range 9 {
+		command := strings.Fields([]string{"delete --prefix e1: --yes", "import " + s.file, "open --prefix e1:"}[round%3])
+		victim := s.Nodes()[(round+round/3)%3]
 		var fault sync.WaitGroup
 		fault.Go(func() {
 			time.Sleep(rand.N(100 * time.Millisecond))

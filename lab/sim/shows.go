@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -17,18 +16,13 @@ import (
 )
 
 // RunShows plays a seed in which operators import and delete two shows again and again, while fans buy in them. The operators run
-// the real bulk.Command. They die, freeze and take over from each other, and copies of their orders come late.
+// the real bulk.Command. They die, freeze, repeat and take over from each other, and copies of their orders come late.
 func RunShows(seed uint64, trace io.Writer) Result {
 	w := newSeededWorld(seed, trace)
 	w.market, w.requestGap, w.ensembles = nil, 0, pick(w.rand, 2, 3, 4)
 	shows := []*show{w.newShow("s:"), w.newShow("t:")}
-	defer func() {
-		for _, s := range shows {
-			for _, dismiss := range s.dismissals {
-				dismiss()
-			}
-		}
-	}()
+	defer shows[0].dismiss()
+	defer shows[1].dismiss()
 	return w.try(func() {
 		w.found()
 		w.settle()
@@ -57,13 +51,24 @@ type show struct {
 	dismissals  []func()
 	lastLateAt  time.Duration
 	subscribers []*viewer
+	// source is that of its file, and zero unless that is an export.
+	source uint64
+	// changer is the last operator who was allowed to change keys, and finisher the same one once it has reported success.
+	changer, finisher *operator
+	// isCalledFor is set if the job that is about to change keys may repeat the last.
+	isCalledFor bool
+	// changedAt is when a job last changed a key in each ensemble.
+	changedAt []time.Duration
+	// struckAt is when most peers of an ensemble were destroyed, or zero.
+	struckAt time.Duration
 }
 
 // mostOrders keeps a long storm on a fast network within maxEvents.
 const claimsOfAShow, mostOrders = 5, 4000
 
 func (w *world) newShow(prefix string) *show {
-	s := &show{w: w, prefix: prefix, items: make([][]jobs.Item, w.ensembles), pool: prefix + "{" + prefix + "}", fan: &caller{w: w, pass: replaying}}
+	s := &show{w: w, prefix: prefix, items: make([][]jobs.Item, w.ensembles), pool: prefix + "{" + prefix + "}", fan: &caller{w: w, pass: replaying},
+		source: pick[uint64](w.rand, 0, 1), changedAt: make([]time.Duration, w.ensembles)}
 	add := func(item kv.Item) {
 		s.items[w.ensembleOf(item.Key)] = append(s.items[w.ensembleOf(item.Key)], jobs.Item{Item: item})
 	}
@@ -105,11 +110,7 @@ func (s *show) begin() {
 		return pick(w.rand, dies, freezes, sendsLate)
 	}
 	w.after(w.calmFirst+1, func() {
-		w.every(w.roundTrips(2), func() {
-			if s.operators == 0 || s.operators == 1 && w.chance(0.05) {
-				s.operate(w.chance(0.5), func(error) {})
-			}
-		})
+		w.every(w.roundTrips(2), s.hire)
 		w.every(max(w.roundTrips(1), w.storm/mostOrders), s.buy)
 		w.every(w.roundTrips(1)/2, s.probe)
 		w.every(w.storm/20, s.subscribe)
@@ -136,119 +137,6 @@ func (s *show) buy() {
 }
 
 func (s *show) half(order int, which string) string { return fmt.Sprint(s.prefix, which, order) }
-
-// operator implements bulk.Cluster. It is a coroutine, which runs only within an event.
-type operator struct {
-	*show
-	resume func()
-	wait   func() bool
-}
-
-var errOperatorDies = errors.New("the operator dies")
-
-func (s *show) operate(imports bool, then func(error)) {
-	o := &operator{show: s}
-	command := &jobs.Command{Cluster: o, Job: kv.Job{Prefix: []byte(s.prefix)}, Merge: true}
-	run := command.Delete
-	if imports {
-		command.File, command.Items, run = 1, s, command.Import
-	}
-	resume, dismiss := iter.Pull(func(wait func(struct{}) bool) {
-		o.wait = func() bool { return wait(struct{}{}) }
-		_, err := run()
-		if errors.Is(err, errOperatorDies) && s.w.stormy && s.w.chance(0.3) { // It was only interrupted.
-			if opened, _ := command.Abandon(); opened {
-				s.w.reach("job abandoned")
-			}
-		}
-		s.w.note(nil, fmt.Sprintf("%s ends: %.40v", command.Name(), fmt.Sprint(err)))
-		s.operators--
-		then(err)
-	})
-	o.resume, s.dismissals = func() { resume() }, append(s.dismissals, dismiss)
-	s.operators++
-	o.resume()
-}
-
-func (o *operator) Ensembles() int { return o.w.ensembles }
-
-func (o *operator) Each(_ jobs.Task, do func(int) error) error {
-	for _, ensemble := range o.w.rand.Perm(o.w.ensembles) {
-		if err := do(ensemble); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (o *operator) Do(order jobs.Order) (answer jobs.Answer, err error) {
-	w, pause := o.w, time.Duration(0)
-	if w.stormy && w.chance(0.1) {
-		late := w.upTo(w.roundTrips(pick[time.Duration](w.rand, 5, 40)))
-		o.lastLateAt = max(o.lastLateAt, w.now+late)
-		w.after(late, func() { o.send(order, func(jobs.Answer) { w.reach("late order") }) })
-	}
-	if w.stormy && w.chance(0.02) {
-		return answer, errOperatorDies
-	} else if w.stormy && w.chance(0.02) {
-		pause, o.operators = w.upTo(w.roundTrips(40)), o.operators-1 // Others do not wait for one that is frozen.
-		o.lastLateAt = max(o.lastLateAt, w.now+pause)
-		w.after(pause, func() { o.operators++ })
-	}
-	answered := false
-	var try func()
-	try = func() {
-		if answered {
-			return
-		}
-		w.after(w.lease/4+w.roundTrips(2), try)
-		o.send(order, func(a jobs.Answer) {
-			if !answered && !(w.stormy && w.chance(0.05)) {
-				answered, answer = true, a
-				o.resume()
-			}
-		})
-	}
-	if w.after(pause, try); !o.wait() {
-		return answer, errOperatorDies
-	}
-	if answer.Outdated {
-		w.reach(fmt.Sprint("outdated order ", order.Verb))
-	}
-	return answer, nil
-}
-
-// send is one try, at any node that thinks it leads.
-func (s *show) send(order jobs.Order, then func(jobs.Answer)) {
-	w, id := s.w, quorum.EnsembleID(order.Ensemble)
-	step, err := jobs.NewStep(&order, w.ensembles)
-	w.require(err == nil, "%+v is refused: %v", order, err)
-	if n := w.anyNode(func(n *node) bool { return n.peer(id) != nil && !n.peer(id).Committed().IsZero() }); n != nil {
-		n.runOp(id, watchedStep{step, s}, w.upTo(w.latency), func(outcome kv.Outcome) {
-			if outcome == kv.Undecided {
-				w.reach("job waits for a basket")
-			} else if outcome == kv.Done {
-				w.say(n, "order %d of run %d for %s in ensemble %d: %+v", order.Verb, order.Run, s.prefix, id, step.Answer)
-				then(step.Answer)
-			}
-		})
-	}
-}
-
-type watchedStep struct {
-	*jobs.Step
-	show *show
-}
-
-// Run checks that no key is changed while any ensemble lets clients in.
-func (s watchedStep) Run(tx *kv.Txn) {
-	s.Step.Run(tx)
-	if slices.ContainsFunc(tx.Changes(), func(e table.Entry) bool { return !table.IsReserved(e.Key) }) {
-		for id, keys := range s.show.served() {
-			s.show.w.require(s.show.isClosedIn(keys), "a job changes keys of %s, which is open in ensemble %d", s.show.prefix, id)
-		}
-	}
-}
 
 // served yields the keys of each ensemble that has a leader with a lease.
 func (s *show) served() iter.Seq2[quorum.EnsembleID, *table.Table] {
@@ -394,22 +282,27 @@ func (v *viewer) isOver() (over bool) {
 	return over
 }
 
-// audit finishes whatever job is left, and then deletes the show and imports it once more.
-func (s *show) audit() {
+func (s *show) awaitOperators() {
 	w := s.w
 	w.require(w.within(2*time.Minute+4*w.patience(), func() bool { return w.now > s.lastLateAt && s.operators == 0 && s.fan.underWay == 0 }),
 		"no recovery: a job on %s never ends", s.prefix)
+}
+
+// audit finishes whatever job is left, and then deletes the show and imports it once more.
+func (s *show) audit() {
+	w := s.w
+	s.awaitOperators()
 	for _, v := range s.subscribers {
 		v.close()
 	}
-	finish := func(imports bool) (err error) {
-		done := false
-		s.operate(imports, func(result error) { err, done = result, true })
-		w.require(w.within(4*w.patience(), func() bool { return done }), "no recovery: a job on %s never ends", s.prefix)
-		return err
+	finish := func(job mission) error {
+		if err := s.await(job); err != nil {
+			return err
+		}
+		return s.await(opens)
 	}
-	if finish(true) != nil {
-		w.require(finish(false) == nil, "no recovery: %s can be neither imported nor deleted", s.prefix)
+	if finish(imports) != nil {
+		w.require(finish(deletes) == nil, "no recovery: %s can be neither imported nor deleted", s.prefix)
 	}
 	w.require(w.within(w.patience(), w.unmarked), "no recovery: marks stay")
 	w.settle()
@@ -417,10 +310,10 @@ func (s *show) audit() {
 	for n := range s.orders {
 		w.require(all[s.half(n, "a")] == all[s.half(n, "b")], "a delete has left half of order %d in %s", n, s.prefix)
 	}
-	for _, imports := range []bool{false, true} {
-		err := finish(imports)
+	for _, job := range []mission{deletes, imports} {
+		err := finish(job)
 		w.settle()
-		if all = s.keys(); imports {
+		if all = s.keys(); job == imports {
 			w.require(err == nil && len(all) == len(s.seats)+claimsOfAShow+1, "an import of %s ends with %v, and leaves %v", s.prefix, err, all)
 		} else {
 			w.require(err == nil && len(all) == 0, "a delete of %s ends with %v, and leaves %v", s.prefix, err, all)

@@ -81,7 +81,7 @@ func (f cutFile) write(dir string, t trailer, fill func(io.Writer) error) (size 
 	}
 	out := &pieceFile{buffer: bufio.NewWriterSize(file, blockBytes)}
 	if err = fill(out); err == nil {
-		t.Format, t.Pieces = format, out.sum
+		t.Format, t.Pieces = t.leastFormat(), out.sum
 		encoded, _ := json.Marshal(t)
 		_ = append(beginPiece(nil, closing, 0, 0), encoded...).send(out) // Flush returns the same error.
 		err = errors.Join(out.buffer.Flush(), file.Sync())

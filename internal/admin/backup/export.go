@@ -15,7 +15,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-// exportFormat is the version of the lines that Export writes, which docs/operations.md describes.
+// exportFormat is the version of the lines that Export writes, which docs/shows.md describes.
 const exportFormat = 1
 
 // Line is one of an export. The first has the type "export" and the last "end", so that a file which was cut short can be told.
@@ -53,8 +53,8 @@ type Line struct {
 // Export writes the keys that have a prefix as JSON Lines, as a restore would make them, and returns how many there are. A pool comes
 // with all its claims, if it or any of those has the prefix. Saved replies are left out. Progress is as for Load.
 func (b *Backup) Export(ctx context.Context, w io.Writer, prefix string, progress func(left int)) (keys int, err error) {
-	if job := b.Unfinished.Find(func(j kv.Job) bool { return j.Overlaps(prefix) }); job != nil {
-		return 0, fmt.Errorf("the backup was taken during the %s of the prefix %q, so it has only some of those keys; use an earlier one or a later one", job.Name(), job.Prefix)
+	if job := b.Jobs.Find(func(j kv.Job) bool { return j.Overlaps(prefix) }); job != nil {
+		return 0, errHalfDone(*job)
 	}
 	out := bufio.NewWriter(w) // It keeps the first error, for Flush.
 	lines := json.NewEncoder(out)
@@ -65,8 +65,12 @@ func (b *Backup) Export(ctx context.Context, w io.Writer, prefix string, progres
 	left := b.Total().Keys
 	for file := 0; file < len(b.Files) && err == nil; file++ {
 		var writing error
-		reading := b.visitPrefix(ctx, file, []byte(prefix), func(l Line) {
-			keys, writing = keys+1, cmp.Or(writing, lines.Encode(l))
+		reading := b.visitPrefix(ctx, file, []byte(prefix), func(e table.Entry, l Line) {
+			if closed := cmp.Or(b.Jobs.Of(e.Key, false), b.Jobs.Of(poolOf(e), false)); closed != nil && writing == nil {
+				writing = fmt.Errorf("it needs the whole pool %q, but %w", poolOf(e), errHalfDone(closed.Job))
+			} else if writing == nil {
+				keys, writing = keys+1, lines.Encode(l)
+			}
 		})
 		left, err = left-b.Files[file].Keys, cmp.Or(reading, writing)
 		progress(left)
@@ -77,8 +81,12 @@ func (b *Backup) Export(ctx context.Context, w io.Writer, prefix string, progres
 	return keys, cmp.Or(lines.Encode(Line{Type: "end", Keys: &keys}), out.Flush())
 }
 
+func errHalfDone(job kv.Job) error {
+	return fmt.Errorf("the backup was taken during the %s of the prefix %q, so it may lack some of those keys; use an earlier one or a later one", job.Name(), job.Prefix)
+}
+
 // visitPrefix reads a file a second time if it has pools to export. A pool and its claims share a slot, and so a file.
-func (b *Backup) visitPrefix(ctx context.Context, file int, prefix []byte, visit func(Line)) error {
+func (b *Backup) visitPrefix(ctx context.Context, file int, prefix []byte, visit func(table.Entry, Line)) error {
 	each := func(do func(e table.Entry, pool []byte)) error {
 		return b.reread(ctx, file, func(e table.Entry) {
 			if e, restored := e.Settled(b.isCommitted); restored && e.Kind != table.Saved && !table.IsReserved(e.Key) && !kv.IsMadeByATake(e) {
@@ -92,7 +100,7 @@ func (b *Backup) visitPrefix(ctx context.Context, file int, prefix []byte, visit
 			f := pools[string(pool)].with(e, has || bytes.HasPrefix(pool, prefix))
 			pools[string(pool)], wanted = f, wanted || f.wanted
 		} else if has {
-			visit(lineOf(e))
+			visit(e, lineOf(e))
 		}
 	})
 	if err != nil || !wanted {
@@ -104,7 +112,7 @@ func (b *Backup) visitPrefix(ctx context.Context, file int, prefix []byte, visit
 			if l.MakesPool = !f.hasLine; !e.IsPool() && f.used > f.leastCapacity {
 				l.Used = f.used
 			}
-			visit(l)
+			visit(e, l)
 		}
 	})
 }

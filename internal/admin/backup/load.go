@@ -35,8 +35,8 @@ type Backup struct {
 	OneOfMany bool
 	// Skipped has the damaged files that the cut was put together without.
 	Skipped []string
-	// Unfinished has the imports and deletes that had changed only some of their keys, as a restore closes them again.
-	Unfinished kv.Closures
+	// Jobs lists the imports and deletes that a restore closes again, and remembers those that were over.
+	Jobs kv.Closures
 	// reread visits the entries of one of the Files, and none that has changed since it was checked.
 	reread func(ctx context.Context, file int, visit func(table.Entry)) error
 	// committed has the parts of requests across slots that had taken effect, though their keys may still have been marked.
@@ -105,14 +105,12 @@ func (b *Backup) findUnfinished() {
 		first, _ := slot.Range(ensemble, b.Ensembles)
 		restarted[ensemble] = b.Closed.Has(first)
 	}
-	for _, job := range bulk.HalfDone(b.closures, restarted) {
-		b.Unfinished.List = append(b.Unfinished.List, kv.Closure{Job: job, Stage: kv.ChangingKeys})
-	}
+	b.Jobs = bulk.Saved(b.closures, restarted)
 }
 
 // noteFate takes in what an entry says of work that spans ensembles.
 func (b *Backup) noteFate(ensemble int, e table.Entry) {
-	if e.OfFeeds() || e.Form() == table.ClosuresForm {
+	if e.OfFeeds() || e.OfJobs() {
 		b.noting.Lock()
 		defer b.noting.Unlock()
 		if e.OfFeeds() {
@@ -181,7 +179,7 @@ func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progres
 		}
 	}
 	add := func(e table.Entry) {
-		if e.OfFeeds() {
+		if e.OfFeeds() || e.Form() == table.JobsForm {
 			return
 		}
 		left--
@@ -201,8 +199,8 @@ func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progres
 			sendAll()
 		}
 	}
-	for ensemble := 0; ensemble < ensembles && len(b.Unfinished.List) > 0; ensemble++ {
-		batches[ensemble] = b.Unfinished.Entry(1).Append(nil)
+	for ensemble := 0; ensemble < ensembles && len(b.Jobs.List)+len(b.Jobs.Past) > 0; ensemble++ {
+		batches[ensemble] = bulk.ShareOf(b.Jobs, ensemble, ensembles).Entry(1).Append(nil)
 		pending += len(batches[ensemble])
 	}
 	for i := range b.Files {

@@ -26,7 +26,8 @@ const (
 	claimName = "unfinished"
 	// Format 1 lacks only the settings and the timers that are durations, so it is read as it is.
 	// Format 3 adds only the closed slots. Format 4 adds guards, cancellations, reserves, feeds and the notes of version 3's baskets.
-	format = 4
+	// Format 5 adds the forms of version 4.
+	format = 5
 )
 
 // Manifest describes a backup. It is written last, so a directory without one is incomplete.
@@ -84,8 +85,10 @@ type File struct {
 	Bytes  int       `json:"bytes"`
 	Newest table.Seq `json:"newest_version"`
 	// FeedBytes is the size of the feeds' entries and groups, which are no keys.
-	FeedBytes int    `json:"feed_bytes,omitzero"`
-	SHA256    string `json:"sha256"`
+	FeedBytes int `json:"feed_bytes,omitzero"`
+	// HasJobs is set if it has the list of imports and deletes, which is no key either.
+	HasJobs bool   `json:"has_jobs,omitzero"`
+	SHA256  string `json:"sha256"`
 }
 
 func (f *File) path(dir string) string {
@@ -95,12 +98,14 @@ func (f *File) path(dir string) string {
 func (f *File) add(e table.Entry) {
 	if f.Newest = max(f.Newest, e.Version); e.OfFeeds() {
 		f.FeedBytes += len(e.Key) + len(e.Value)
+	} else if e.Form() == table.JobsForm {
+		f.HasJobs = true
 	} else {
 		f.Keys, f.Bytes = f.Keys+1, f.Bytes+len(e.Key)+len(e.Value)
 	}
 }
 
-func (f *File) isEmpty() bool { return f.Keys == 0 && f.FeedBytes == 0 }
+func (f *File) isEmpty() bool { return f.Keys == 0 && f.FeedBytes == 0 && !f.HasJobs }
 
 // Total adds up the files.
 func (m *Manifest) Total() (total File) {
@@ -109,6 +114,14 @@ func (m *Manifest) Total() (total File) {
 		total.Newest = max(total.Newest, f.Newest)
 	}
 	return total
+}
+
+// leastFormat lets a cluster that goes back from an unfinished upgrade read the backups that were made meanwhile.
+func (m *Manifest) leastFormat() int {
+	if m.Settings == nil || m.Settings.Version <= compat.Base {
+		return 4
+	}
+	return format
 }
 
 // ID tells backups apart. It is never zero.
@@ -131,7 +144,7 @@ func hasChecksum(manifest []byte, sum string) bool {
 
 // write completes a backup whose files are all synced, given the file that claimed its directory.
 func (m *Manifest) write(dir string, f *os.File) error {
-	m.Format = format
+	m.Format = m.leastFormat()
 	m.SHA256 = hex.EncodeToString(m.checksum())
 	out := json.NewEncoder(f)
 	out.SetIndent("", " ")

@@ -44,13 +44,17 @@ func sheetOf(start []byte) (sheet, error) {
 			key, value := slices.Index(cells, "key"), slices.Index(cells, "value")
 			if key >= 0 && value >= 0 && (slices.Contains(cells[key+1:], "key") || slices.Contains(cells[value+1:], "value")) {
 				return sheet{}, &lineError{i + 1, errors.New("two columns have the same name")}
-			} else if key >= 0 && value >= 0 {
+			} else if key < 0 || value < 0 {
+				continue
+			} else if row := slices.IndexFunc(lines[:i], func(line string) bool { return mayBeRow(line, comma, key, value) }); row >= 0 {
+				return sheet{}, &lineError{row + 1, fmt.Errorf("it may be a row, but the header is on line %d; move it below that, or remove it", i+1)}
+			} else {
 				return sheet{comma, i + 1, key, value, len(cells), true, comma != '\t' && strings.Contains(line, string(comma)+" ")}, nil
 			}
 		}
 	}
 	first := slices.IndexFunc(lines, func(line string) bool {
-		return strings.Trim(line, separators+" \r") != "" && !strings.HasPrefix(line, "sep=") // That is a hint for Excel.
+		return strings.Trim(line, separators+" \r") != "" && !excelsHint.MatchString(line)
 	})
 	if first < 0 {
 		return sheet{}, errNoKeys
@@ -66,7 +70,15 @@ func sheetOf(start []byte) (sheet, error) {
 	return sheet{comma: rune(at[1][0]), skipped: first, value: 1, width: 2}, nil
 }
 
+// mayBeRow is for a line above the header. A title fills only one cell, which is not in the key's column, or else has no other beside it.
+func mayBeRow(line string, comma rune, key, value int) bool {
+	filled := slices.DeleteFunc(strings.FieldsFunc(line, func(r rune) bool { return strings.ContainsRune(separators, r) }), func(cell string) bool { return !isFilled(cell) })
+	cells := cellsOf(line, comma)
+	return !excelsHint.MatchString(line) && (len(filled) > 1 || len(cells) > max(key, value) && isFilled(cells[key]))
+}
+
 var (
+	excelsHint     = regexp.MustCompile(`^"?sep=."?\s*$`)
 	firstSeparator = regexp.MustCompile(`^(?:"(?:[^"]|"")*"|[^,;\t]*)([,;\t])`)
 	// heading matches what is likelier to be a column's name than a key, if the next row's is not like it.
 	heading = regexp.MustCompile(`^\pL[\pL _.#-]*$`)
@@ -82,7 +94,7 @@ func cellsOf(line string, comma rune) []string {
 	return cells
 }
 
-// readCSV takes rows of keys and values, as plain strings. Without a prefix, it finds the longest that all the keys have.
+// readCSV takes rows of keys and values, as strings. Without a prefix, it finds the longest that all the keys have.
 func (s *Show) readCSV(in *bufio.Reader, prefix *string) error {
 	start, err := in.Peek(blockBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -103,6 +115,10 @@ func (s *Show) readCSV(in *bufio.Reader, prefix *string) error {
 	rows := csv.NewReader(bounded)
 	rows.Comma, rows.TrimLeadingSpace, rows.FieldsPerRecord, rows.ReuseRecord = layout.comma, layout.spaced, -1, true
 	var first bulk.Item
+	var common commonPrefix
+	if layout.hasHeader {
+		s.Skipped = layout.skipped - 1
+	}
 	for last := layout.skipped; ; {
 		bounded.N = longestLine
 		cells, err := rows.Read()
@@ -113,13 +129,14 @@ func (s *Show) readCSV(in *bufio.Reader, prefix *string) error {
 		case isBad:
 			return &lineError{layout.skipped + bad.StartLine, fmt.Errorf(`%w; put a cell that has quotes in quotes, and double those inside`, bad.Err)}
 		case errors.Is(err, io.EOF):
-			return s.settlePrefix(prefix)
+			return s.settlePrefix(prefix, &common)
 		case err != nil:
 			return err
 		}
 		line, _ := rows.FieldPos(0)
 		last = layout.skipped + line
-		if !slices.ContainsFunc(cells, isFilled) {
+		// Files that have been joined have a byte order mark where each began.
+		if cells[0] = strings.TrimPrefix(cells[0], "\ufeff"); !slices.ContainsFunc(cells, isFilled) {
 			continue
 		}
 		item, err := layout.itemOf(cells, prefix)
@@ -127,13 +144,11 @@ func (s *Show) readCSV(in *bufio.Reader, prefix *string) error {
 			return &lineError{last, err}
 		}
 		if s.Keys == 0 {
-			first, s.Prefix = item, item.Key
+			first = item
 		} else if s.Keys == 1 && !layout.hasHeader && heading.Match(first.Key) && !heading.Match(item.Key) {
 			return &lineError{first.Line, fmt.Errorf("%q may be a heading or a key; start the file with the header key%cvalue", first.Key, layout.comma)}
 		}
-		for !bytes.HasPrefix(item.Key, s.Prefix) || !utf8.Valid(s.Prefix) {
-			s.Prefix = s.Prefix[:len(s.Prefix)-1]
-		}
+		common.add(item.Key, item.Line)
 		s.add(&item, false)
 	}
 }
@@ -148,11 +163,13 @@ func (r returnsAsNewlines) Read(b []byte) (int, error) {
 
 func isFilled(cell string) bool { return strings.TrimSpace(cell) != "" }
 
-func (s *Show) settlePrefix(given *string) error {
+func (s *Show) settlePrefix(given *string, common *commonPrefix) error {
 	if s.Keys == 0 {
 		return errNoKeys
 	} else if given != nil {
 		s.Prefix = []byte(*given)
+	} else {
+		s.Prefix, s.strayRow = common.result()
 	}
 	return nil
 }
@@ -172,8 +189,8 @@ func (layout sheet) itemOf(cells []string, prefix *string) (item bulk.Item, err 
 		return item, errors.New("its key is empty")
 	case key != strings.TrimSpace(key):
 		return item, fmt.Errorf("the key %q begins or ends with a space", key)
-	case strings.ContainsFunc(key, unicode.IsControl):
-		return item, fmt.Errorf("the key %q has a control character", key)
+	case strings.ContainsFunc(key, func(r rune) bool { return !unicode.IsGraphic(r) && unicode.In(r, unicode.Cc, unicode.Cf, unicode.Z) }):
+		return item, fmt.Errorf("the key %q has a control character, or one that cannot be seen", key)
 	case strings.EqualFold(key, "key") && strings.EqualFold(strings.TrimSpace(value), "value"):
 		return item, errors.New("it is a header, in the middle of the file")
 	case prefix != nil && !strings.HasPrefix(key, *prefix):

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/text/encoding/unicode"
@@ -34,15 +35,23 @@ type Show struct {
 	Keys, Outside int
 	// Needs is about how much memory one copy of them takes.
 	Needs int64
-	// Cluster is the one that it was exported from, or empty.
+	// Cluster and At say where and when it was exported, if the file does.
 	Cluster string
+	At      time.Time
+	// Skipped counts the lines above a CSV file's header.
+	Skipped int
 
-	spool *os.File
-	out   *bufio.Writer
-	size  int64
+	spool   *os.File
+	out     *bufio.Writer
+	size    int64
+	scratch []byte
 	// piles has each ensemble's, in the order in which they are written. Pending is the bytes that they have not spooled yet.
 	piles   [][pileCount]pile
 	pending int
+	// strayRow says why the prefix of a CSV file cannot be told from its keys.
+	strayRow error
+	// outsidePools has the encoded items of those, by their keys.
+	outsidePools map[string][]byte
 }
 
 const (
@@ -73,7 +82,7 @@ func ReadShow(ctx context.Context, file io.Reader, prefix *string, ensembles int
 		return nil, spoolError(err)
 	}
 	_ = os.Remove(spool.Name()) // Where an open file cannot be removed, Close does it.
-	s := &Show{spool: spool, out: bufio.NewWriterSize(spool, blockBytes), piles: make([][pileCount]pile, ensembles)}
+	s := &Show{spool: spool, out: bufio.NewWriterSize(spool, blockBytes), piles: make([][pileCount]pile, ensembles), outsidePools: map[string][]byte{}}
 	text := transform.NewReader(&meteredReader{Reader: file, ctx: ctx, progress: progress}, unicode.BOMOverride(transform.Nop))
 	if err := s.fill(bufio.NewReaderSize(text, blockBytes), prefix); err != nil {
 		s.Close()
@@ -119,17 +128,21 @@ func (s *Show) fill(in *bufio.Reader, prefix *string) error {
 	if err := s.out.Flush(); err != nil {
 		return spoolError(err)
 	}
-	return s.finish()
+	return cmp.Or(s.finish(), s.strayRow)
 }
 
-// add takes a checked item, and whether it or its pool lacks the prefix.
+// add takes a checked item, and whether it or its pool lacks the prefix. The digest covers the items as the file has them, and
+// their order, but not how the file spells them, or how many ensembles there are.
 func (s *Show) add(item *bulk.Item, strays bool) {
+	s.scratch = item.Append(s.scratch[:0])
+	s.File += xxh3.Hash(s.scratch)
+	item.Guarded = item.Guarded || s.Source == 0 // A CSV file cannot say which of its rows are sales.
 	piles := &s.piles[slot.Ensemble(slot.Of(item.Key), len(s.piles))]
 	p := &piles[earlyItems]
 	if item.Timer.IsDuration() {
 		p = &piles[durations]
 	} else if item.Form == table.PoolForm && strays {
-		p = &piles[outsidePools]
+		p, s.outsidePools[string(item.Key)] = &piles[outsidePools], slices.Clone(s.scratch)
 	}
 	e := table.Entry{Key: item.Key, Value: item.Value, Version: 1, Expiry: item.Timer}
 	s.Needs += e.Needs() + int64(e.HoldAllowance()+len(item.Pool)+item.Reserve)
@@ -170,6 +183,9 @@ func (s *Show) Batches(ensemble int, late bool) iter.Seq2[bulk.Batch, error] {
 		for _, e := range extents {
 			b := bulk.Batch{From: from, Count: int(e.count), Items: make([]byte, e.bytes), Strays: e.strays}
 			_, err := s.spool.ReadAt(b.Items, e.at)
+			if err == nil && b.Strays {
+				b.Pools = s.outsidePoolsOf(b.Items)
+			}
 			if from += b.Count; !yield(b, err) {
 				return
 			}
@@ -177,11 +193,20 @@ func (s *Show) Batches(ensemble int, late bool) iter.Seq2[bulk.Batch, error] {
 	}
 }
 
-// finish looks for lines that contradict each other, one ensemble at a time, and works out the file's digest. That covers the
-// items and their order, but not how the file spells them, or how many ensembles there are.
+func (s *Show) outsidePoolsOf(items []byte) (pools []byte) {
+	seen := map[string]bool{}
+	for r := codec.NewReader(items); r.More(); {
+		item := bulk.ReadItem(&r)
+		if key := string(item.PoolKey()); !seen[key] {
+			seen[key], pools = true, append(pools, s.outsidePools[key]...)
+		}
+	}
+	return pools
+}
+
+// finish looks for lines that contradict each other, one ensemble at a time.
 func (s *Show) finish() error {
 	var first *lineError
-	var digest uint64
 	for ensemble := range s.piles {
 		seen := newSightings()
 		for _, late := range []bool{false, true} {
@@ -190,16 +215,14 @@ func (s *Show) finish() error {
 					return spoolError(err)
 				}
 				for r := codec.NewReader(batch.Items); r.More(); {
-					start := len(batch.Items) - r.Len()
 					item := bulk.ReadItem(&r)
-					digest += xxh3.Hash(batch.Items[start : len(batch.Items)-r.Len()])
 					seen.note(&item)
 				}
 			}
 		}
 		first = earlier(first, seen.firstError())
 	}
-	if s.File = max(digest, 1); first != nil {
+	if s.File = max(s.File, 1); first != nil {
 		return first
 	}
 	return nil

@@ -46,6 +46,22 @@ func TestACSVFileIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		"{r}:a;1,5\n{r}:b;\n":                                                "{r}:* {r}:a=1,5 {r}:b=",
 		"key,value\n\"e1:é\",\"a,\"\"b\"\"\nc\"\ne1:è, y \n":                 "e1:* e1:è= y  e1:é=a,\"b\"\nc",
 
+		"\ufeffe1:a,x\n\ufeffe1:b,007\n":                 usual,
+		"Seats of Friday\nkey,value\ne1:a,x\ne1:b,007\n": usual,
+		"sep=1,x\nsep=2,y\n":                             "sep=* sep=1=x sep=2=y",
+		"e:1a,x\ne:1b,x\ne:2a,x\ne:2b,x\n":               "e:* e:1a",
+		"e:é,x\ne:è,x\ne:ê,x\n":                          "e:* e:è",
+
+		"e1:a,x\nkey,value\ne1:b,y\n":          "line 1: it may be a row",
+		"Seats\ne1:a,\nkey,value\ne1:b,y\n":    "line 2: it may be a row",
+		"e1:a;x\nnote,value,key\n,y,e1:b\n":    "line 1: it may be a row",
+		"key,value\ne1:a,x\n\ufeffkey,value\n": "line 3: it is a header",
+		"key,value\ne1:\u200ba,x\n":            "line 2: the key \"e1:\\u200ba\" has a control character, or",
+		"key,value\ne1:a,x\ne1:b,x\nTotal,2\n": `line 4: the key "Total" widens the prefix to ""`,
+		"0,1\ne1:a,x\ne1:b,x\nTotal,2\n":       `line 4: the key "Total" widens`,
+		"Column1,Column2\ne1:a,x\ne1:b,x\n":    `line 1: the key "Column1" widens`,
+		"e1:a,x\ne1:b,x\ne2:c,x\ne1:d,x\n":     `line 3: the key "e2:c" widens the prefix to "e"`,
+
 		"":                                    "the file has no keys",
 		"key,value\n":                         "the file has no keys",
 		"e1:a, x\n":                           "line 1: a space follows",
@@ -74,6 +90,23 @@ func TestACSVFileIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		if got := described(t, "e1:a,x\ne1:b,y\n", &prefix); !strings.HasPrefix(got, want) {
 			t.Errorf("the prefix %q gives %q, not %q", prefix, got, want)
 		}
+	}
+}
+
+// The digest is the one that release 0.5.0 gives this file, so a job that it has left can be finished.
+func TestACSVFilesKeysAreGuarded(t *testing.T) {
+	s, err := ReadShow(t.Context(), strings.NewReader("key,value\ne1:a,x\n"), nil, 1, func(int64) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	var item bulk.Item
+	for batch := range s.Batches(0, false) {
+		r := codec.NewReader(batch.Items)
+		item = bulk.ReadItem(&r)
+	}
+	if !item.Guarded || s.File != 3759654988380392200 {
+		t.Errorf("the item is %+v, and the digest %d", item, s.File)
 	}
 }
 

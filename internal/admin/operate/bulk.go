@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
@@ -21,6 +23,9 @@ import (
 // ensemblesAtOnce is how many are worked on side by side. Each has one small write under way, so a sale hardly notices.
 const ensemblesAtOnce = 8
 
+// startWithin is long enough for an election.
+const startWithin = 10 * time.Second
+
 // walk implements bulk.Cluster, with a bar for each task.
 type walk struct {
 	Operator
@@ -34,6 +39,23 @@ func (o Operator) newWalk(ctx context.Context) (*walk, error) {
 		err = errors.New("the cluster is being restored from a backup; `tutti restore` must finish first")
 	}
 	return &walk{o, ctx, cluster}, err
+}
+
+// startJob gives up soon if the cluster does not answer. An answer that came late would make an old command look new.
+func (o Operator) startJob(ctx context.Context, prefix string) (*walk, *bulk.Command, error) {
+	deadline := time.Now().Add(startWithin)
+	soon, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	w, err := o.newWalk(soon)
+	if err != nil {
+		return nil, nil, err
+	}
+	command, err := bulk.Start(w, rand.Uint64()|1)
+	if time.Now().After(deadline) {
+		err = fmt.Errorf("ensemble %d has not answered within %v, so nothing was changed; see `tutti status`", bulk.Home, startWithin)
+	}
+	w.ctx, command.Prefix = ctx, []byte(prefix)
+	return w, command, err
 }
 
 func (w *walk) Ensembles() int { return w.cluster.Ensembles }
@@ -68,13 +90,13 @@ func (w *walk) Each(task bulk.Task, do func(ensemble int) error) error {
 // ImportOptions are the flags of tutti import.
 type ImportOptions struct {
 	// Prefix is nil unless it was given.
-	Prefix *string
-	Merge  bool
+	Prefix       *string
+	Merge, Again bool
 }
 
 // Import writes the keys of a file, whose size is zero if that is not known. Run again, it finishes an import that was interrupted.
 func (o Operator) Import(ctx context.Context, file io.Reader, size int64, options ImportOptions) error {
-	w, err := o.newWalk(ctx)
+	w, command, err := o.startJob(ctx, "")
 	if err != nil {
 		return err
 	}
@@ -87,23 +109,54 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 		return fmt.Errorf("nothing was written: %w", err)
 	}
 	defer show.Close()
+	if options.Merge && options.Prefix == nil && show.Source == 0 {
+		return fmt.Errorf("nothing was written: --merge closes keys that are not the file's, so say which with --prefix; the file's keys all start with %q", show.Prefix)
+	}
 	o.say("The file is whole: %s, for the prefix %q.", count(show.Keys, "key"), show.Prefix)
+	if show.Skipped > 0 {
+		o.say("That leaves out %s above the header.", count(show.Skipped, "line"))
+	}
 	if show.Outside > 0 {
 		o.say("That includes %s outside the prefix, since a pool comes with all its claims. A pool out there that has stayed keeps its capacity and its other claims as they are now.", count(show.Outside, "key"))
 	}
-	command := &bulk.Command{Cluster: w, Job: show.Job, Items: show, Merge: options.Merge, Returns: show.Cluster == w.cluster.Cluster.String()}
+	command.Job, command.Items, command.Merge, command.Again = show.Job, show, options.Merge, options.Again
+	command.Returns = show.Cluster == w.cluster.Cluster.String()
 	command.Fits = func(same int) error {
 		return o.checkRoom(ctx, float64(show.Needs)*float64(show.Keys-same)/float64(max(show.Keys, 1)))
 	}
-	same, err := command.Import()
+	same, outcome, err := command.Import()
+	if errors.Is(err, bulk.ErrRepeat) {
+		err = fmt.Errorf("%w\nThose may have been refunded or sold again. To write the missing keys all the same, give --again", err)
+	}
 	if err != nil {
 		return w.stop(command, err)
-	}
-	if same > 0 {
+	} else if same > 0 {
 		o.say("Found %s there already, and left those as they were.", count(same, "key"))
 	}
-	o.say("Imported %s. The prefix %q is open to clients.", count(show.Keys, "key"), show.Prefix)
+	switch outcome {
+	case bulk.DoneBefore:
+		o.say("Imported by an earlier run, so this one has written nothing. The prefix %q is open to clients.", show.Prefix)
+	case bulk.Done:
+		o.say("Imported %s, with guards. The prefix %q is open to clients.", count(show.Keys, "key"), show.Prefix)
+	default:
+		w.howToReplay(show, command.Returns)
+	}
 	return nil
+}
+
+func (w *walk) howToReplay(show *backup.Show, returns bool) {
+	instant, requestKeys := "their export", "Use each request's own key, so that a resend finds its reply."
+	if !show.At.IsZero() {
+		instant = backup.Stamp(show.At)
+	}
+	if returns {
+		requestKeys = "Use fresh request keys, since this cluster still has the old ones' saved replies, and would apply nothing."
+	}
+	w.say(`Imported %s, as they were at %s. The prefix %q stays closed to clients, since later sales are missing.
+  1. Put back from your own records what was sold or refunded since then, through a gateway that you then stop:
+       tutti gateway --replay --listen 127.0.0.1:6390
+     %s
+  2. tutti open --prefix %s`, count(show.Keys, "key"), instant, show.Prefix, requestKeys, shellWord(string(show.Prefix)))
 }
 
 // checkRoom refuses keys that would fill a node, and so stop every other sale. It takes them to be spread evenly.
@@ -141,71 +194,84 @@ func (o Operator) mendPrefixes(ctx context.Context, s *admin.Status) error {
 	if !mayHaveHalfAShow(s) {
 		return nil
 	}
-	w, err := o.newWalk(ctx)
-	if err != nil {
-		return err
+	var closed []kv.Closure
+	var over []kv.Job
+	_, command, err := o.startJob(ctx, "")
+	if err == nil {
+		closed, over, err = command.Mend()
 	}
-	unfinished, over, err := bulk.Mend(w, nil)
 	if err != nil {
-		return fmt.Errorf("an import or a delete may be half done, and not every ensemble answers: %w", err)
+		return fmt.Errorf("an import or a delete may be half done, and could not be mended: %w", err)
 	}
 	for _, job := range over {
 		o.say("The %s of the prefix %q was not half done, so that is no longer closed. Like any other, its keys may be missing or old in the slots that lost data.", job.Name(), job.Prefix)
 	}
-	for _, job := range unfinished {
-		o.say("The prefix %q stays closed, since its %s had not finished. %s", job.Prefix, job.Name(), wayOut(string(job.Prefix), job.Name()))
+	for _, c := range closed {
+		o.say("The prefix %q stays closed for its %s. %s", c.Prefix, c.Name(), wayOut(string(c.Prefix), c.Name(), c.Stage == kv.Replaying))
 	}
 	return nil
 }
 
-// OpenPrefix gives up the import or the delete that has closed a prefix, if that is confirmed, and leaves its keys as they are.
+// OpenPrefix lets clients use a prefix whose import has finished. If that is confirmed, it gives up an unfinished job too, and leaves its keys as they are.
 func (o Operator) OpenPrefix(ctx context.Context, prefix string, confirmed bool) error {
-	if !confirmed {
-		return fmt.Errorf("keys may be missing from the prefix %q, so sold seats may show as free; if you have put that right, or will, give --yes", prefix)
-	}
-	w, err := o.newWalk(ctx)
+	w, command, err := o.startJob(ctx, prefix)
 	if err != nil {
 		return err
 	}
-	switch wasClosed, err := (&bulk.Command{Cluster: w, Job: kv.Job{Prefix: []byte(prefix)}}).GiveUp(); {
+	switch isWhole, err := command.Open(confirmed); {
+	case errors.Is(err, bulk.ErrNotClosed):
+		return fmt.Errorf("%w %q; `tutti status` shows those that are closed", err, prefix)
+	case errors.Is(err, bulk.ErrUnfinished):
+		return fmt.Errorf("the %s of the prefix %q has not finished, or data has been lost since, so sold seats may show as free. %s\n"+
+			"Only if that cannot be done, and you have put the keys right, give --yes", command.Name(), prefix, wayOut(prefix, command.Name(), false))
+	case isOutdated(err):
+		return w.stop(command, err)
 	case err != nil:
 		return fmt.Errorf("the prefix may still be closed, so run this again: %w", err)
-	case !wasClosed:
-		return fmt.Errorf("no import or delete has closed the prefix %q; `tutti status` shows those that are closed", prefix)
+	case isWhole:
+		o.say("The prefix %q is open to clients.", prefix)
+	default:
+		o.say("The prefix %q is open to clients, with its keys as they were left.", prefix)
 	}
-	o.say("The prefix %q is open to clients, with its keys as they were left.", prefix)
 	return nil
 }
 
+// DeleteOptions are the flags of tutti delete.
+type DeleteOptions struct{ Confirmed, Again bool }
+
 // Delete says what it would delete, and does so if that is confirmed.
-func (o Operator) Delete(ctx context.Context, prefix string, confirmed bool) error {
-	w, err := o.newWalk(ctx)
+func (o Operator) Delete(ctx context.Context, prefix string, options DeleteOptions) error {
+	w, command, err := o.startJob(ctx, prefix)
 	if err != nil {
 		return err
 	}
-	command := &bulk.Command{Cluster: w, Job: kv.Job{Prefix: []byte(prefix)}}
 	found, closed, err := command.Survey()
 	if err != nil {
 		return fmt.Errorf("nothing was deleted: %w", err)
-	} else if prefix == "" && !closed {
+	} else if prefix == "" && (closed == nil || closed.File != 0) {
 		return errors.New("the prefix is empty, which would delete every key; give the one with which a show's keys start, such as 'seat:e01:'")
 	}
 	o.print().tally(prefix, found)
-	switch {
-	case found.Keys() == 0 && !closed:
+	switch isIdle := found.Keys() == 0 && closed == nil; {
+	case isIdle && options.Confirmed:
+		return command.Dismiss()
+	case isIdle:
 		return nil
-	case !confirmed && closed:
-		o.say("The prefix is closed to clients, since an import or a delete has not finished. To delete its keys and open it, run this again with --yes.")
+	case !options.Confirmed && closed != nil:
+		o.say("The prefix is closed to clients for its %s; `tutti status` shows the way out. Nothing has been deleted, since --yes was not given.", closed.Name())
 		return nil
-	case !confirmed:
+	case !options.Confirmed:
 		o.say("Nothing has been deleted. To delete them, run this again with --yes.")
 		return nil
 	}
-	deleted, err := command.Delete()
-	switch {
-	case err != nil:
+	command.Again = options.Again
+	switch deleted, outcome, err := command.Delete(); {
+	case errors.Is(err, bulk.ErrRepeat) && found.Keys() > 0:
+		return fmt.Errorf("nothing was deleted: an earlier delete of the prefix %q is over, and it is open to clients, so these keys may be new sales. "+
+			"Only if they are to go too, give --again", prefix)
+	case err != nil && !errors.Is(err, bulk.ErrRepeat):
 		return w.stop(command, err)
-	case deleted < 0:
+	case outcome == bulk.DoneBefore:
 		o.say("An earlier run had finished deleting, so keys that clients have made since then stay. The prefix %q is open to clients.", prefix)
 	default:
 		o.say("Deleted %s. The prefix %q is open to clients.", count(deleted, "key"), prefix)
@@ -241,9 +307,9 @@ func (p printer) tally(prefix string, t bulk.Tally) {
 // stop explains why a command has failed. One that is interrupted before it has changed a key opens its prefix again.
 func (w *walk) stop(command *bulk.Command, err error) error {
 	job := command.Job
-	if _, refused := errors.AsType[bulk.Refusal](err); refused {
+	if _, refused := errors.AsType[bulk.Refusal](err); refused || w.cluster.Version < bulk.Version {
 		return fmt.Errorf("nothing was changed: %w", err)
-	} else if errors.Is(err, bulk.ErrTakenOver) {
+	} else if isOutdated(err) {
 		return fmt.Errorf("%w, so this one has stopped; `tutti status` shows whether %q is still closed", err, job.Prefix)
 	} else if !command.Began() {
 		return fmt.Errorf("this run has changed no key, and closed none: %w", err)
@@ -255,15 +321,24 @@ func (w *walk) stop(command *bulk.Command, err error) error {
 			return fmt.Errorf("interrupted before any key was changed; the prefix %q is open to clients", job.Prefix)
 		}
 	}
-	return fmt.Errorf("%w\nThe %s has not finished, so the prefix %q may be closed to clients. %s", err, job.Name(), job.Prefix, wayOut(string(job.Prefix), job.Name()))
+	return fmt.Errorf("%w\nThe %s has not finished, so the prefix %q may be closed to clients. %s", err, job.Name(), job.Prefix, wayOut(string(job.Prefix), job.Name(), false))
 }
 
-func wayOut(prefix, job string) string {
-	deletion := fmt.Sprintf("tutti delete --prefix %s --yes", shellWord(prefix))
-	if job == "delete" {
-		return "To finish it: " + deletion
+func isOutdated(err error) bool {
+	return errors.Is(err, bulk.ErrTakenOver) || errors.Is(err, bulk.ErrLoss)
+}
+
+// wayOut never advises deleting an import's prefix, which may have keys that the import did not write.
+func wayOut(prefix, job string, finished bool) string {
+	switch {
+	case finished && job == "delete":
+		return "To open it: tutti open --prefix " + shellWord(prefix)
+	case finished:
+		return "Once any sales since the file was made have been put back: tutti open --prefix " + shellWord(prefix)
+	case job == "delete":
+		return fmt.Sprintf("To finish it: tutti delete --prefix %s --yes", shellWord(prefix))
 	}
-	return "Run the same import again. To give it up, see `tutti open --help`, or delete all the prefix's keys: " + deletion
+	return "To finish it, run the same import again."
 }
 
 // shellWord quotes text for a shell, and keeps control characters from the terminal.
@@ -276,7 +351,11 @@ func shellWord(text string) string {
 
 func (p printer) closedPrefixes(s *admin.Status) {
 	for _, c := range s.ClosedPrefixes {
-		p.say("  closed     the prefix %q refuses clients in %d of %d ensembles, until its %s has finished", c.Prefix, c.Ensembles, s.Ensembles.Total, c.For)
-		p.say("             Has that command stopped? %s", wayOut(c.Prefix, c.For))
+		until, question := "until its "+c.For+" has finished", "Has that command stopped? "
+		if c.Finished {
+			until, question = "although its "+c.For+" is over", ""
+		}
+		p.say("  closed     the prefix %q refuses clients in %d of %d ensembles, %s", c.Prefix, c.Ensembles, s.Ensembles.Total, until)
+		p.say("             %s%s", question, wayOut(c.Prefix, c.For, c.Finished))
 	}
 }

@@ -107,8 +107,8 @@ func (p printer) describeBackup(b *backup.Backup, at time.Time) {
 		p.say("That is the last cut at or before %s, and %v earlier.", backup.Stamp(at), at.Sub(b.Started).Truncate(time.Millisecond))
 	}
 	p.warnOfClosedSlots(b.Manifest)
-	for _, c := range b.Unfinished.List {
-		p.say("Warning: the %s of the prefix %q had not finished. A restore leaves that prefix closed until it has.", c.Name(), c.Prefix)
+	for _, c := range b.Jobs.List {
+		p.say("Warning: the prefix %[2]q was closed for its %[1]s. A restore leaves it closed, and that command must be run again.", c.Name(), c.Prefix)
 	}
 }
 

@@ -19,6 +19,14 @@ type Item struct {
 	MakesPool bool
 }
 
+// PoolKey returns the key of a claim's pool, and otherwise the item's own.
+func (item *Item) PoolKey() []byte {
+	if item.Form == table.ClaimForm {
+		return item.Pool
+	}
+	return item.Key
+}
+
 // Check returns why no client could have made the item.
 func (item *Item) Check() error {
 	isClaim, isString := item.Form == table.ClaimForm, item.Form == 0

@@ -2,57 +2,95 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
 // An ensemble that restarts after a loss of data has an old copy of its closures, or none. So it may be open while a job is half done,
 // or closed for one that is long over. If it is the home, its stage cannot be believed either. Mend goes by the other ensembles.
 
-// Mend makes all the ensembles agree again, and must succeed before the restarted ones let clients in. It stops any run that is under way.
-// It returns the jobs that may be half done, whose prefixes are then closed everywhere, and the others, whose prefixes are open. It may be repeated.
-// It leaves alone the jobs that do not overlap a prefix, which may be empty.
-func Mend(cluster Cluster, prefix []byte) (unfinished, over []kv.Job, _ error) {
-	all, restarted, err := lookEverywhere(cluster)
+// Mend makes all the ensembles agree again, and must succeed before the restarted ones let clients in. It stops any run from before the loss.
+// It returns the jobs whose prefixes are then closed everywhere, and the others, whose prefixes are open. It may be repeated.
+func (c *Command) Mend() (closed []kv.Closure, over []kv.Job, _ error) {
+	all, restarted, err := c.lookEverywhere()
 	if err != nil || !slices.Contains(restarted, true) {
 		return nil, nil, err
 	}
-	var toClose []*Command
-	for _, job := range jobsOf(all) {
-		if !job.Overlaps(string(prefix)) {
-			continue
-		}
-		c := &Command{Cluster: cluster, Job: job}
-		if opened, err := c.openUnlessHalfDone(); err != nil {
-			return nil, nil, err
-		} else if opened {
-			over = append(over, c.Job)
-		} else {
-			toClose = append(toClose, c)
-		}
-	}
-	// These come last, since a prefix that was closed for no reason may have overlapped theirs.
-	for _, c := range toClose {
-		if _, err := c.close(); err != nil {
-			return nil, nil, err
-		}
-		if _, err := c.order(Order{Verb: Advance, Ensemble: Home, Stage: kv.ChangingKeys}); err != nil {
-			return nil, nil, err
-		}
-		unfinished = append(unfinished, c.Job)
-	}
-	return unfinished, over, nil
+	return c.mend(all)
 }
 
-// HalfDone returns the jobs that Mend would find unfinished, given every ensemble's closures at one instant.
-func HalfDone(all []kv.Closures, restarted []bool) (unfinished []kv.Job) {
+// mend leaves alone the jobs that do not overlap the command's prefix, and those that have closed every ensemble since the loss.
+func (c *Command) mend(all []kv.Closures) (closed []kv.Closure, over []kv.Job, _ error) {
+	for _, job := range jobsOf(all) {
+		if !job.Overlaps(string(c.Prefix)) {
+			continue
+		} else if held := closureOf(all[Home], job.Prefix); held != nil && !isOver(held) && held.Generation >= c.generation {
+			closed = append(closed, *held)
+			continue
+		}
+		m := &Command{Cluster: c.Cluster, Job: job, by: c.by, first: c.first, generation: c.generation, looked: true}
+		opened, err := m.openUnlessHalfDone(all)
+		if err == nil && opened {
+			over = append(over, m.Job)
+			continue
+		} else if err == nil {
+			_, err = m.close(kv.ChangingKeys)
+		}
+		if err == nil {
+			err = m.advance(Home, kv.ChangingKeys)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		closed = append(closed, kv.Closure{Job: m.Job, Stage: kv.ChangingKeys})
+	}
+	return closed, over, nil
+}
+
+// Saved returns what a restore needs of every ensemble's closures at one instant: the jobs that Mend would find unfinished, with
+// all their pools, and the runs that are over.
+func Saved(all []kv.Closures, restarted []bool) (saved kv.Closures) {
 	for _, found := range jobsOf(all) {
 		if job := halfDone(all, found.Prefix, restarted); job != nil {
-			unfinished = append(unfinished, *job)
+			c := kv.Closure{Job: *job, Run: latestOf(all, job.Prefix).Run, Stage: kv.ChangingKeys}
+			for _, closures := range all {
+				if held := closureOf(closures, job.Prefix); held != nil {
+					c.Pools = append(c.Pools, held.Pools...)
+				}
+			}
+			slices.SortFunc(c.Pools, bytes.Compare)
+			saved.List = append(saved.List, c)
 		}
 	}
-	return unfinished
+	saved.Past = slices.DeleteFunc(pastOf(all), func(c kv.Closure) bool { return !c.Stage.IsOver() })
+	return saved
+}
+
+// ShareOf returns what one of so many ensembles is to keep of closures that have been Saved.
+func ShareOf(saved kv.Closures, ensemble, ensembles int) kv.Closures {
+	share := kv.Closures{List: slices.Clone(saved.List), Past: newest(saved.Past, ensemble)}
+	for i := range share.List {
+		c := &share.List[i]
+		c.Pools = slices.DeleteFunc(slices.Clone(c.Pools), func(pool []byte) bool { return slot.Ensemble(slot.Of(pool), ensembles) != ensemble })
+	}
+	return share
+}
+
+// pastOf returns in order all the runs that have changed keys, and have ended or only wait for a replay.
+func pastOf(all []kv.Closures) []kv.Closure {
+	runs := map[uint64]kv.Closure{}
+	for _, closures := range all {
+		for _, c := range slices.Concat(closures.List, closures.Past) {
+			if c.Stage > kv.ChangingKeys && c.Stage != kv.Withdrawn && !runs[c.Run].Stage.IsOver() {
+				runs[c.Run] = kv.Closure{Job: c.Job, Run: c.Run, Stage: c.Stage}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(runs), func(a, b kv.Closure) int { return cmp.Compare(a.Run, b.Run) })
 }
 
 // jobsOf returns one for each prefix that is closed anywhere.
@@ -68,17 +106,18 @@ func jobsOf(all []kv.Closures) (jobs []kv.Job) {
 }
 
 // lookEverywhere looks at the home last. So any job that it finds is one that the home has too, or that is over or lost.
-func lookEverywhere(cluster Cluster) (all []kv.Closures, restarted []bool, _ error) {
-	all, restarted = make([]kv.Closures, cluster.Ensembles()), make([]bool, cluster.Ensembles())
-	look := func(ensemble int) error {
-		a, err := cluster.Do(Order{Verb: Look, Ensemble: ensemble})
-		all[ensemble], restarted[ensemble] = a.Closures, a.Restarted
+func (c *Command) lookEverywhere() (all []kv.Closures, restarted []bool, _ error) {
+	all, restarted = make([]kv.Closures, c.Ensembles()), make([]bool, c.Ensembles())
+	generations := make([]uint32, c.Ensembles())
+	err := c.homeLast("looked at", func(ensemble int) error {
+		a, err := c.order(Order{Verb: Look, Ensemble: ensemble})
+		all[ensemble], restarted[ensemble], generations[ensemble] = a.Closures, a.Restarted, a.Generation
 		return err
+	})
+	if err == nil {
+		c.generation, c.looked = slices.Max(generations), true
 	}
-	if err := cluster.Each("looked at", look); err != nil {
-		return nil, nil, err
-	}
-	return all, restarted, look(Home)
+	return all, restarted, err
 }
 
 // latestOf returns the closure of a prefix that has the highest run, or nil.
@@ -92,36 +131,36 @@ func latestOf(all []kv.Closures, prefix []byte) (latest *kv.Closure) {
 }
 
 // openUnlessHalfDone otherwise gives the command that job, and leaves the home with no other.
-func (c *Command) openUnlessHalfDone() (opened bool, _ error) {
-	home, err := c.order(Order{Verb: Look, Ensemble: Home})
-	if held := closureOf(home.Closures, c.Prefix); err == nil && held != nil && !isOver(held) {
+func (c *Command) openUnlessHalfDone(all []kv.Closures) (opened bool, _ error) {
+	if held := closureOf(all[Home], c.Prefix); held != nil && !hasEnded(all, held) {
 		c.Job = held.Job
-		err = c.begin() // Its last run can now begin no change of keys.
+		if err := c.begin(kv.ChangingKeys); err != nil { // Its last run can then begin no change of keys.
+			return false, err
+		}
 	}
+	all, restarted, err := c.lookEverywhere()
 	if err != nil {
 		return false, err
 	}
-	all, restarted, err := lookEverywhere(c.Cluster)
-	if err != nil {
-		return false, err
-	}
-	held, job := closureOf(all[Home], c.Prefix), halfDone(all, c.Prefix, restarted)
+	held, latest, job := closureOf(all[Home], c.Prefix), latestOf(all, c.Prefix), halfDone(all, c.Prefix, restarted)
 	switch {
-	case c.run != runOf(held) && (c.run != 0 || !isOver(held)):
-		return false, ErrTakenOver
+	case latest == nil:
 	case job == nil && c.run != 0:
-		return true, c.end(kv.Abandoned)
+		err = c.end(kv.Withdrawn) // If the job had changed keys, the ensembles that it has opened remember that.
+	case job == nil && isOver(held) && held.Run == latest.Run:
+		_, err = c.open(*held)
 	case job == nil:
-		return true, c.open(runOf(latestOf(all, c.Prefix)))
+		_, err = c.open(kv.Closure{Job: latest.Job, Run: latest.Run, Stage: kv.Withdrawn})
 	case held != nil && (isOver(held) || !held.Is(*job)):
-		_, err = c.Do(Order{Verb: Open, Ensemble: Home, Job: c.Job, Run: held.Run})
-		c.run = 0
+		_, err = c.do(Order{Verb: Open, Ensemble: Home, Job: held.Job, Run: held.Run, Stage: kv.Withdrawn})
+		fallthrough
+	default:
+		c.Job = *job
 	}
-	c.Job = *job
-	return false, err
+	return job == nil, err
 }
 
-// halfDone returns the job that may have changed only some of a prefix's keys, or nil.
+// halfDone returns the job that may have changed only some of a prefix's keys, or whose keys still wait for a replay, or else nil.
 func halfDone(all []kv.Closures, prefix []byte, restarted []bool) *kv.Job {
 	var sound []kv.Closures
 	for ensemble := range all {
@@ -134,16 +173,27 @@ func halfDone(all []kv.Closures, prefix []byte, restarted []bool) *kv.Job {
 	case latest == nil:
 		return nil
 	case !restarted[Home]:
-		if held != nil && held.Stage == kv.ChangingKeys {
+		if held != nil && held.Stage != kv.ClosingPrefix && !isOver(held) {
 			return &held.Job
 		}
 		return nil
-	case isOver(held) && held.Run == latest.Run:
-		return nil // A stage never falls.
 	case slices.ContainsFunc(sound, func(cs kv.Closures) bool { return closureOf(cs, prefix) == nil }):
 		return nil // Keys change only while every ensemble is closed.
 	case len(sound) > 0:
-		return &latestOf(sound, prefix).Job
+		latest = latestOf(sound, prefix)
+	}
+	if hasEnded(all, latest) {
+		return nil
 	}
 	return &latest.Job
+}
+
+// hasEnded reports whether any ensemble has heard that a run is over, or that a later one has changed its keys and is.
+func hasEnded(all []kv.Closures, run *kv.Closure) bool {
+	isIt := func(c kv.Closure) bool {
+		return c.Stage.IsOver() && bytes.Equal(c.Prefix, run.Prefix) && (c.Run == run.Run || c.Run > run.Run && c.Stage != kv.Withdrawn)
+	}
+	return slices.ContainsFunc(all, func(cs kv.Closures) bool {
+		return slices.ContainsFunc(cs.List, isIt) || slices.ContainsFunc(cs.Past, isIt)
+	})
 }

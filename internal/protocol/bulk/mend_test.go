@@ -3,114 +3,15 @@ package bulk
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"testing"
 
-	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/table"
 )
-
-const ensembles, seatsEach = 3, 2
-
-// cluster commits each order at once, and is also the file of a show.
-type cluster struct {
-	keys [ensembles]*table.Table
-	seq  table.Seq
-	// past has the cluster as it was after each order.
-	past []*cluster
-	// stopsIn, unless zero, counts down to the order at which a command is killed.
-	stopsIn   int
-	restarted [ensembles]bool
-}
-
-var errKilled = errors.New("killed")
-
-func (c *cluster) copy() *cluster {
-	other := &cluster{seq: c.seq}
-	for i, keys := range c.keys {
-		other.keys[i] = new(table.Table)
-		for e := range keys.All() {
-			other.keys[i].Apply(e)
-		}
-	}
-	return other
-}
-
-func (c *cluster) Ensembles() int { return ensembles }
-
-func (c *cluster) Each(_ Task, do func(int) error) (err error) {
-	for ensemble := 0; ensemble < ensembles && err == nil; ensemble++ {
-		err = do(ensemble)
-	}
-	return err
-}
-
-func (c *cluster) Do(o Order) (Answer, error) {
-	if c.stopsIn--; c.stopsIn == 0 {
-		return Answer{}, errKilled
-	}
-	step, err := NewStep(&o, ensembles)
-	if err != nil {
-		return Answer{}, err
-	}
-	tx := new(kv.Txn)
-	tx.Begin(kv.Basis{Keys: c.keys[o.Ensemble], Settled: true, Committed: c.seq, Next: c.seq + 1})
-	step.Run(tx)
-	step.Restarted = c.restarted[o.Ensemble]
-	for _, e := range tx.Changes() {
-		c.keys[o.Ensemble].Apply(e)
-	}
-	if c.seq++; c.past != nil && len(tx.Changes()) > 0 {
-		c.past = append(c.past, c.copy())
-	}
-	return step.Answer, nil
-}
-
-func (c *cluster) Batches(ensemble int, late bool) iter.Seq2[Batch, error] {
-	return func(yield func(Batch, error) bool) {
-		for i, from := 0, 0; !late && from < seatsEach; i++ {
-			if item := (Item{Item: kv.Item{Key: fmt.Append(nil, "s:", i), Value: []byte("sold")}}); slot.Ensemble(slot.Of(item.Key), ensembles) == ensemble {
-				if !yield(Batch{From: from, Count: 1, Items: item.Append(nil)}, nil) {
-					return
-				}
-				from++
-			}
-		}
-	}
-}
-
-func (c *cluster) run(job kv.Job) (err error) {
-	command := &Command{Cluster: c, Job: job}
-	if job.File == 0 {
-		_, err = command.Delete()
-	} else {
-		command.Items = c
-		_, err = command.Import()
-	}
-	return err
-}
-
-func (c *cluster) closure(ensemble int) *kv.Closure {
-	stored, _ := c.keys[ensemble].Get(kv.ClosuresName)
-	return closureOf(kv.ReadClosures(stored), []byte("s:"))
-}
-
-// count returns in how many ensembles the show is closed, and how many seats it has.
-func (c *cluster) count() (closed, seats int) {
-	for i, keys := range c.keys {
-		if seats += keys.ClientKeys(); c.closure(i) != nil {
-			closed++
-		}
-	}
-	return closed, seats
-}
 
 // A show is imported, deleted and imported again. At each step of that, any ensembles go back to any earlier one.
 func TestAfterALossAShowIsClosedEverywhereIfItIsHalfDoneAndElseNowhere(t *testing.T) {
-	importing, deleting := kv.Job{Prefix: []byte("s:"), File: 1}, kv.Job{Prefix: []byte("s:")}
-	whole := &cluster{keys: [ensembles]*table.Table{{}, {}, {}}}
+	whole := newCluster()
 	whole.past = []*cluster{whole.copy()}
 	if err := errors.Join(whole.run(importing), whole.run(deleting), whole.run(importing)); err != nil {
 		t.Fatal(err)
@@ -121,29 +22,27 @@ func TestAfterALossAShowIsClosedEverywhereIfItIsHalfDoneAndElseNowhere(t *testin
 		for then, old := range whole.past[:now+1] {
 			for lost := 1; lost < 1<<ensembles; lost++ {
 				c, inUse := before.copy(), false
-				for i, keys := range old.copy().keys {
-					c.restarted[i] = lost>>i&1 == 1
-					if inUse = inUse || !c.restarted[i] && c.closure(i) == nil; c.restarted[i] {
-						c.keys[i] = keys
-					}
+				c.lose(lost, old)
+				for i := range ensembles {
+					inUse = inUse || !c.restarted[i] && c.closure(i) == nil
 				}
 				c.stopsIn = 1 + (now+then)%25
-				_, _, _ = Mend(c, nil) // It may be killed.
+				_, _ = c.mend() // It may be killed.
 				c.stopsIn = 0
-				unfinished, _, err := Mend(c, nil)
+				unfinished, err := c.mend()
 				closed, _ := c.count()
 				switch name := fmt.Sprintf("at step %d, the ensembles %03b go back to step %d", now, lost, then); {
 				case err != nil || closed != ensembles*len(unfinished):
 					t.Fatalf("%s: %d are closed for %v, with the error %v", name, closed, unfinished, err)
 				case inUse && closed > 0:
 					t.Fatalf("%s: a show that was in use is closed", name)
-				case wasHalfDone && lost != 1<<ensembles-1 && !slices.ContainsFunc(unfinished, job.Is):
+				case wasHalfDone && lost != 1<<ensembles-1 && !slices.ContainsFunc(unfinished, func(u kv.Closure) bool { return u.Is(job.Job) }):
 					t.Fatalf("%s: its %s was half done, and now %v is", name, job.Name(), unfinished)
 				case closed > 0:
 					if c.closure(Home).Stage != kv.ChangingKeys {
 						t.Fatalf("%s: a backup would take the show for whole", name)
 					}
-					err := c.run(unfinished[0])
+					err := c.run(unfinished[0].Job)
 					if closed, seats := c.count(); err != nil || closed > 0 || seats != int(unfinished[0].File)*ensembles*seatsEach {
 						t.Fatalf("%s: the second run leaves %d closed and %d seats, with the error %v", name, closed, seats, err)
 					}
@@ -154,34 +53,150 @@ func TestAfterALossAShowIsClosedEverywhereIfItIsHalfDoneAndElseNowhere(t *testin
 }
 
 func TestARunThatIsInterruptedBeforeAnyMendingOpensNoHalfShow(t *testing.T) {
-	job := kv.Job{Prefix: []byte("s:"), File: 1}
-	whole := &cluster{keys: [ensembles]*table.Table{{}, {}, {}}, past: []*cluster{}}
-	if err := whole.run(job); err != nil {
-		t.Fatal(err)
-	}
-	half := whole.past[slices.IndexFunc(whole.past, func(c *cluster) bool { _, seats := c.count(); return seats > seatsEach })]
+	half := newCluster()
+	half.halfDo(importing)
 	for stop, err := 1, errKilled; err != nil; stop++ {
 		c := half.copy()
-		c.keys[Home], c.restarted[Home], c.stopsIn = new(table.Table), true, stop
-		command := &Command{Cluster: c, Job: job, Items: c}
-		if _, err = command.Import(); err != nil && !errors.Is(err, errKilled) {
+		c.lose(1<<Home, newCluster())
+		c.stopsIn = stop
+		if err = c.with(importing, func(command *Command) error {
+			err := carryOut(command)
+			if c.stopsIn = 0; err != nil {
+				if opened, _ := command.Abandon(); opened {
+					t.Fatalf("a run that is interrupted at its order %d opens the prefix", stop)
+				}
+			}
+			return err
+		}); err != nil && !errors.Is(err, errKilled) {
 			t.Fatal(err)
-		}
-		if opened, _ := command.Abandon(); opened {
-			t.Fatalf("a run that is interrupted at its order %d opens the prefix", stop)
 		}
 	}
 }
 
 func TestAPrefixCanBeOpenedThoughItsHomeHasForgottenIt(t *testing.T) {
-	c := &cluster{keys: [ensembles]*table.Table{{}, {}, {}}}
-	command := &Command{Cluster: c, Job: kv.Job{Prefix: []byte("s:")}}
-	if _, err := command.close(); err != nil {
-		t.Fatal(err)
+	c := newCluster()
+	c.halfDo(importing)
+	c.keys[Home] = newCluster().keys[Home]
+	if err := c.open("s:", false); !errors.Is(err, ErrUnfinished) {
+		t.Errorf("opening it without giving up ends with %v", err)
 	}
-	c.keys[Home] = new(table.Table)
-	wasClosed, err := (&Command{Cluster: c, Job: command.Job}).GiveUp()
-	if closed, _ := c.count(); !wasClosed || err != nil || closed > 0 {
-		t.Errorf("giving up reports %v and %v, and leaves %d closed", wasClosed, err, closed)
+	err := c.open("s:", true)
+	if closed, _ := c.count(); err != nil || closed > 0 {
+		t.Errorf("giving up ends with %v, and leaves %d closed", err, closed)
 	}
+}
+
+// At each order of a run, any ensembles go back to any earlier step of it, and the run goes on.
+func TestARunThatHasCrossedALossReportsNoSuccessOfHalfAShow(t *testing.T) {
+	full := newCluster()
+	must(t, full.run(importing))
+	for _, job := range []kv.Job{importing, moving, deleting} {
+		start, want := newCluster(), len(seats)
+		if job.File == 0 {
+			start, want = full, 0
+		}
+		for stop, struck := 1, true; struck; stop++ {
+			for choice := range 7 * 8 {
+				c, lost, wasFinished := start.copy(), 1+choice%7, false
+				c.past, c.stopsIn, struck = []*cluster{c.copy()}, stop, false
+				c.meanwhile = func() {
+					_, n := c.count()
+					struck, wasFinished = true, n == want
+					c.lose(lost, c.past[(len(c.past)-1)*(choice/7)/7])
+				}
+				err := c.run(job)
+				if _, n := c.count(); err == nil && n != want && !wasFinished {
+					t.Fatalf("the %s succeeds with %d seats, after the ensembles %03b have lost data at its order %d", job.Name(), n, lost, stop)
+				}
+				if c.stopsIn = 0; job.Source != 0 && lost != 7 && c.open("s:", false) == nil {
+					if _, n := c.count(); n != want {
+						t.Fatalf("%d seats are opened, after the ensembles %03b have lost data at the order %d", n, lost, stop)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAnExportThatWaitsToBeOpenedMustBeImportedAgainAfterALoss(t *testing.T) {
+	for _, isMended := range []bool{true, false} {
+		c := newCluster()
+		must(t, c.run(moving))
+		c.lose(0b010, newCluster())
+		if c.isOpened = !isMended; !errors.Is(c.open("s:", false), ErrUnfinished) {
+			t.Fatal("it is opened without a third of its seats")
+		}
+		must(t, c.run(moving))
+		closed, err := c.mend() // as `tutti open` does
+		must(t, err)
+		must(t, c.open("s:", false))
+		if n, all := c.count(); n > 0 || all != len(seats) || isMended && closed[0].Stage != kv.Replaying {
+			t.Errorf("%d are closed, and %d seats are there, after a mending has found %+v", n, all, closed)
+		}
+	}
+}
+
+// The survivors of the home may have missed any part of the job, and its end too.
+func TestADeleteThatIsRunAgainAfterALossDeletesNoLaterSale(t *testing.T) {
+	whole := newCluster()
+	must(t, whole.run(importing))
+	whole.past = []*cluster{whole.copy()}
+	must(t, whole.run(deleting))
+	sale := string(seats[slices.IndexFunc(seats, func(seat Item) bool { return ensembleOf(string(seat.Key)) == 1 })].Key)
+	for now, before := range whole.past[1:] {
+		for then, old := range whole.past[:now+2] {
+			c := before.copy()
+			if c.has(sale) || !c.put(sale, "new") {
+				continue
+			}
+			c.lose(1<<Home, old)
+			err := c.run(deleting)
+			if closed, _ := c.count(); !c.has(sale) || closed > 0 {
+				t.Fatalf("at step %d the home goes back to %d; the second delete ends with %v, and leaves %d closed", now+1, then, err, closed)
+			}
+		}
+	}
+}
+
+func TestAMendingThatStallsClosesNoShowThatHasBeenFinishedSince(t *testing.T) {
+	half := newCluster()
+	half.halfDo(importing)
+	for stop, stalled := 1, true; stalled; stop++ {
+		c := half.copy()
+		c.lose(0b010, newCluster())
+		c.stopsIn, stalled = stop, false
+		c.meanwhile = func() { stalled = true; must(t, c.run(importing)) }
+		_, err := c.mend()
+		if closed, _ := c.count(); stalled && closed > 0 {
+			t.Fatalf("one that stalls at its order %d ends with %v, and closes %d", stop, err, closed)
+		}
+	}
+}
+
+func TestOldCopiesOfJobsThatOverlapBlockNeitherTheMendingNorEachOther(t *testing.T) {
+	wider, c := kv.Job{Prefix: []byte("s")}, newCluster()
+	must(t, c.run(importing))
+	c.halfDo(wider)
+	old := c.copy()
+	must(t, c.run(wider))
+	c.halfDo(importing)
+	c.lose(0b110, c)
+	c.lose(0b001, old)
+	closed, err := c.mend()
+	if err != nil || len(closed) == 0 {
+		t.Fatalf("the mending ends with %v, and leaves %+v closed", err, closed)
+	}
+	must(t, c.run(importing))
+
+	// Here nothing shows that the wider one has ended.
+	old, c = newCluster(), newCluster()
+	old.halfDo(kv.Job{Prefix: []byte("s"), File: 2})
+	c.seq = old.seq
+	c.halfDo(importing)
+	c.lose(0b110, c)
+	c.lose(0b001, old)
+	if closed, err = c.mend(); err != nil || len(closed) != 2 {
+		t.Fatalf("the mending ends with %v, and leaves %+v closed", err, closed)
+	}
+	must(t, errors.Join(c.run(wider), c.run(importing)))
 }

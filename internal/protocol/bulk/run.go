@@ -3,9 +3,10 @@
 package bulk
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -30,123 +31,174 @@ type Cluster interface {
 // A Task names one round of a job, for a display of progress.
 type Task string
 
-// File is what an import writes.
-type File interface {
-	// Batches yields an ensemble's early items, or else its late ones, in the same order in every run. The late ones are those
-	// with durations, which so lose the least time, and then the pools outside the prefix.
-	Batches(ensemble int, late bool) iter.Seq2[Batch, error]
-}
-
-// A Batch is the items of one write.
-type Batch struct {
-	// From counts the ensemble's earlier items.
-	From, Count int
-	Items       []byte
-	// Strays is set if any of them, or its pool, lies outside the prefix.
-	Strays bool
-}
-
-// ErrTakenOver ends a run for which another has stepped in.
-var ErrTakenOver = errors.New("another command has taken the job over")
+var (
+	// ErrTakenOver and ErrLoss end a run that is out of date. Whatever it meant to do may be wrong by now.
+	ErrTakenOver = errors.New("another command has worked on the prefix since this one started")
+	ErrLoss      = errors.New("lost data has been given up since this command started")
+	// ErrRepeat refuses a job that is over, since it would undo what clients have done meanwhile.
+	ErrRepeat = errors.New("the same job has been done before, and clients have been let in since")
+	// ErrUnfinished and ErrNotClosed are for Command.Open.
+	ErrUnfinished = errors.New("the job has not finished")
+	ErrNotClosed  = errors.New("no import or delete has closed the prefix")
+)
 
 // A Refusal says why a job cannot be done. This run has changed no key, and has left nothing closed that was open.
 type Refusal struct{ error }
 
-// A Command is one run of a job.
+func (r Refusal) Unwrap() error { return r.error }
+
+// An Outcome is how a job stands once a command has succeeded.
+type Outcome uint8
+
+const (
+	// Done and DoneBefore leave the prefix open. After DoneBefore, this run has changed no key.
+	Done Outcome = iota
+	DoneBefore
+	// AwaitsReplay leaves it closed until Command.Open.
+	AwaitsReplay
+)
+
+// A Command is one run of a job. Start makes it, and the caller then says what the job is.
 type Command struct {
 	Cluster
 	kv.Job
 	// Items is nil for a delete. Merge lets an import leave other keys under its prefix, and Returns is as in Order.
 	Items          File
 	Merge, Returns bool
+	// Again insists on a job that has been done before.
+	Again bool
 	// Fits, unless nil, says why the cluster has no room for the Items, of which so many are there already.
 	Fits func(same int) error
 
-	run uint64
+	by uint64
+	// first is the home as the command found it at its start. Generation is the cluster's, once looked is set.
+	first      Answer
+	generation uint32
+	looked     bool
+	// past has the runs that are over, or wait for a replay, in order.
+	past []kv.Closure
+	// copies has those of each ensemble, once they have been counted.
+	copies [][]Take
+	run    uint64
 	// untouched is set while this run has the prefix, and neither it nor an earlier one can have changed a key.
 	untouched bool
 	began     bool
 }
 
-// Survey counts what a delete would meet, and reports whether the prefix is closed anywhere.
-func (c *Command) Survey() (all Tally, closed bool, err error) {
+// Start notes how the jobs stand, and must come before anything that can take long. By is a random number other than zero.
+func Start(cluster Cluster, by uint64) (*Command, error) {
+	first, err := cluster.Do(Order{Verb: Look, Ensemble: Home})
+	return &Command{Cluster: cluster, by: by, first: first}, err
+}
+
+// Survey counts what a delete would meet, and returns the latest closure of the prefix that any ensemble has, or nil.
+func (c *Command) Survey() (all Tally, closed *kv.Closure, err error) {
 	found, closures := make([]Tally, c.Ensembles()), make([]kv.Closures, c.Ensembles())
+	c.copies = make([][]Take, c.Ensembles())
 	err = c.Each("counted", func(ensemble int) error {
 		return c.pages(Count, ensemble, func(a Answer) {
 			found[ensemble].add(a.Found)
-			closures[ensemble] = a.Closures
+			closures[ensemble], c.copies[ensemble] = a.Closures, append(c.copies[ensemble], a.Takes...)
 		})
 	})
 	for i := range found {
 		all.add(found[i])
-		closed = closed || closureOf(closures[i], c.Prefix) != nil
 	}
-	return all, closed, err
+	return all, latestOf(closures, c.Prefix), err
 }
 
-// Import writes the Items, and returns how many of those with the prefix were there before this run.
-func (c *Command) Import() (same int, err error) {
-	_, err = c.carryOut(func() (err error) {
-		same, err = c.check()
-		return err
-	}, func(done []int) error {
-		for _, task := range []Task{"written", "given their holds"} {
-			if err := c.Each(task, func(ensemble int) error { return c.write(ensemble, task != "written", done[ensemble]) }); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return same, err
-}
-
-// Delete removes the keys, and returns how many there were. That is less than zero if an earlier run had removed the last.
-func (c *Command) Delete() (deleted int, err error) {
+// Delete removes the keys, and returns how many there were.
+func (c *Command) Delete() (deleted int, _ Outcome, _ error) {
 	done := make([]int, c.Ensembles())
-	worked, err := c.carryOut(nil, func([]int) error {
+	outcome, err := c.carryOut(func() error { return nil }, func([]int) error {
 		return c.Each("emptied", func(ensemble int) error {
 			return c.pages(Delete, ensemble, func(a Answer) { done[ensemble] = closureOf(a.Closures, c.Prefix).Done })
 		})
 	})
-	if !worked {
-		return -1, err
-	}
 	for _, n := range done {
 		deleted += n
 	}
-	return deleted, err
+	return deleted, outcome, err
 }
 
-// carryOut takes a job through its stages, and reports whether it had to work. Check, unless nil, may refuse a job that has changed
-// nothing yet. It runs before the prefix is closed too, so that a mistaken command does not stop a sale.
-func (c *Command) carryOut(check func() error, work func(done []int) error) (worked bool, err error) {
-	held, finished, err := c.takeStock()
-	if err == nil && !finished && held == nil && check != nil {
-		err = check()
+// Dismiss takes the place of a delete that has nothing to do. It closes nothing, but no run that started earlier can go on.
+func (c *Command) Dismiss() error {
+	if _, _, err := c.takeStock(); err != nil {
+		return err
 	}
-	if err != nil || finished {
-		return false, err
+	return c.begin(kv.Withdrawn)
+}
+
+// carryOut takes a job through its stages. Check may refuse a job that has changed nothing yet. It runs before the prefix is closed
+// too, so that a mistaken command does not stop a sale.
+func (c *Command) carryOut(check func() error, work func(done []int) error) (Outcome, error) {
+	held, all, err := c.takeStock()
+	switch isSame := held != nil && held.Is(c.Job); {
+	case err != nil:
+	case isSame && held.Stage == kv.Finished:
+		return DoneBefore, nil
+	case isSame && isWhole(held, c.generation):
+		return AwaitsReplay, nil
+	case held != nil && !isOver(held) && (isSame || held.Stage != kv.ClosingPrefix):
+		err = obstacle(all[Home], c.Job)
+	default:
+		if err = obstacle(all[Home], c.Job); err == nil && !c.Again && c.repeats() {
+			return DoneBefore, Refusal{ErrRepeat}
+		} else if err == nil {
+			err = check()
+		}
 	}
-	done, err := c.close()
-	if err == nil && c.untouched && check != nil {
+	if err != nil {
+		return Done, err
+	}
+	done, err := c.close(kv.ClosingPrefix)
+	if err == nil && c.untouched {
 		err = check()
 		if _, refused := errors.AsType[Refusal](err); refused {
 			if _, failure := c.Abandon(); failure != nil {
-				return false, fmt.Errorf("%v, and then: %w", err, failure)
+				return Done, fmt.Errorf("%v, and then: %w", err, failure)
 			}
 		}
 	}
 	if err == nil {
-		_, err = c.order(Order{Verb: Advance, Ensemble: Home, Stage: kv.ChangingKeys})
+		err = c.advance(Home, kv.ChangingKeys)
 	}
 	if err == nil {
 		c.untouched = false
 		err = work(done)
 	}
-	if err == nil {
-		err = c.end(kv.Finished)
+	// An ensemble that has lost data since its last write turns this order down.
+	stage := kv.ChangingKeys
+	if c.Source != 0 {
+		stage = kv.Replaying
 	}
-	return true, err
+	if err == nil {
+		err = c.homeLast("checked", func(ensemble int) error { return c.advance(ensemble, stage) })
+	}
+	if err != nil || stage == kv.Replaying {
+		return AwaitsReplay, err
+	}
+	return Done, c.end(kv.Finished)
+}
+
+// isWhole reports whether a job only waits to be opened, and no data has been lost since it wrote its keys.
+func isWhole(held *kv.Closure, generation uint32) bool {
+	return held != nil && held.Stage == kv.Replaying && held.Generation >= generation
+}
+
+// repeats reports whether the same job has been done, and no other has called for it again since. An import calls for a delete,
+// and a delete of all its keys for an import.
+func (c *Command) repeats() bool {
+	for _, past := range slices.Backward(c.past) {
+		switch covers := bytes.HasPrefix(c.Prefix, past.Prefix); {
+		case !past.Overlaps(string(c.Prefix)):
+		case c.File == 0 && past.File != 0, c.File != 0 && past.File == 0 && covers && past.Stage == kv.Finished:
+			return false
+		case past.File == c.File && (c.File != 0 || past.Is(c.Job)):
+			return true
+		}
+	}
+	return false
 }
 
 // Abandon follows an error. It opens the prefix if no key has been changed yet, and reports whether it has.
@@ -154,71 +206,82 @@ func (c *Command) Abandon() (opened bool, err error) {
 	if !c.untouched {
 		return false, nil
 	}
-	err = c.end(kv.Abandoned)
+	err = c.end(kv.Withdrawn)
 	return err == nil, err
 }
 
 // Began reports whether this run may have closed the prefix.
 func (c *Command) Began() bool { return c.began }
 
-// GiveUp opens the prefix with its keys as they are, whatever job has it. It reports false if none has.
-func (c *Command) GiveUp() (wasClosed bool, err error) {
-	all, _, err := lookEverywhere(c.Cluster)
-	latest := latestOf(all, c.Prefix)
-	if err != nil || latest == nil {
-		return false, err
+// Open lets clients use a prefix whose job has finished, and reports that. With giveUp it ends any other job too, and leaves the keys as they are.
+func (c *Command) Open(giveUp bool) (hasFinished bool, _ error) {
+	held, all, err := c.takeStock()
+	if err != nil || isOver(held) {
+		return err == nil && held.Stage != kv.Abandoned, err
 	}
-	held := closureOf(all[Home], c.Prefix)
-	if held == nil || isOver(held) {
-		return true, c.open(latest.Run)
+	latest := cmp.Or(held, latestOf(all, c.Prefix))
+	if latest == nil {
+		for _, past := range slices.Backward(c.past) {
+			if bytes.Equal(past.Prefix, c.Prefix) {
+				return past.Stage == kv.Finished, nil
+			}
+		}
+		return false, ErrNotClosed
+	}
+	switch c.Job = latest.Job; {
+	case isWhole(held, c.generation):
+		c.run = held.Run
+		return true, c.end(kv.Finished)
+	case !giveUp:
+		return false, ErrUnfinished
 	}
 	// Taking the job over keeps its last run from changing keys once clients are in.
-	c.Job = held.Job
-	if _, err := c.close(); err != nil {
-		return true, err
+	if _, err := c.close(kv.ClosingPrefix); err != nil {
+		return false, err
+	} else if held != nil && c.untouched {
+		return true, c.end(kv.Withdrawn)
 	}
-	return true, c.end(kv.Abandoned)
+	return false, c.end(kv.Abandoned)
 }
 
-// takeStock returns the home's closure of the prefix, or nil. If the job that has it is over, it opens the prefix first,
-// and reports whether that was all that this job lacked.
-func (c *Command) takeStock() (held *kv.Closure, finished bool, err error) {
-	home, err := c.order(Order{Verb: Look, Ensemble: Home})
-	if err == nil && home.Restarted {
-		// Nobody may have mended it yet.
-		if _, _, err = Mend(c.Cluster, c.Prefix); err == nil {
-			home, err = c.order(Order{Verb: Look, Ensemble: Home})
+// takeStock mends what a loss has left of the prefix's jobs, and returns the home's closure of it, or nil. If that job is over, it
+// opens the prefix. It also returns every ensemble's closures, of which the home's are as it has left them.
+func (c *Command) takeStock() (held *kv.Closure, all []kv.Closures, _ error) {
+	all, restarted, err := c.lookEverywhere()
+	if err == nil && slices.Contains(restarted, true) {
+		if _, _, err = c.mend(all); err == nil {
+			all, _, err = c.lookEverywhere()
 		}
 	}
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
-	if held = closureOf(home.Closures, c.Prefix); isOver(held) {
-		return nil, held.Is(c.Job) && held.Stage == kv.Finished, c.open(held.Run)
+	if held = closureOf(all[Home], c.Prefix); isOver(held) {
+		all[Home], err = c.open(*held)
 	}
-	return held, false, obstacle(home.Closures, c.Job)
+	c.past = pastOf(all)
+	return held, all, err
 }
 
 // obstacle returns why a job may not begin, given the home's closures. A delete takes over any job of its own prefix.
 func obstacle(home kv.Closures, job kv.Job) error {
-	other := home.Find(func(j kv.Job) bool {
-		return j.Overlaps(string(job.Prefix)) && !j.Is(job) && (job.File != 0 || len(j.Prefix) != len(job.Prefix))
-	})
-	switch {
+	other := home.Find(func(j kv.Job) bool { return j.Overlaps(string(job.Prefix)) })
+	switch held := closureOf(home, job.Prefix); {
+	case held != nil && (job.File == 0 || held.Is(job)):
 	case other != nil:
 		return Refusal{fmt.Errorf("the prefix %q is closed for another %s, which must finish first; see `tutti status`", other.Prefix, other.Name())}
-	case len(home.List) >= MaxJobs && closureOf(home, job.Prefix) == nil:
+	case len(home.List) >= MaxJobs:
 		return Refusal{fmt.Errorf("%d prefixes are closed, which is the most; see `tutti status`", MaxJobs)}
 	}
 	return nil
 }
 
-// close returns how far the job has got in each ensemble, once all are closed for this run.
-func (c *Command) close() (done []int, err error) {
+// close returns how far the job has got in each ensemble, once all are closed for this run. The stage is as for Begin.
+func (c *Command) close(stage kv.Stage) (done []int, err error) {
 	done = make([]int, c.Ensembles())
 	// An ensemble turns a run down if a later one, perhaps of another prefix, has ended there. It then needs a new number.
 	for err = ErrTakenOver; errors.Is(err, ErrTakenOver); {
-		if err = c.begin(); err != nil {
+		if err = c.begin(stage); err != nil {
 			return nil, err
 		}
 		err = c.Each("closed", func(ensemble int) error {
@@ -232,117 +295,62 @@ func (c *Command) close() (done []int, err error) {
 	return done, err
 }
 
-// begin gives the run a new number. One that had a number gets none if it has been taken over.
-func (c *Command) begin() error {
+// begin gives the run a new number. The order applies only to the home as it was last seen.
+func (c *Command) begin(stage kv.Stage) error {
 	home, err := c.order(Order{Verb: Look, Ensemble: Home})
-	if err == nil && c.run != 0 && runOf(closureOf(home.Closures, c.Prefix)) != c.run {
-		return ErrTakenOver
-	}
 	for err == nil {
 		held := closureOf(home.Closures, c.Prefix)
-		if isOver(held) {
+		if needsNoRun(held, c.Job, c.generation) {
 			return ErrTakenOver
-		} else if err := obstacle(home.Closures, c.Job); err != nil {
+		} else if err := obstacle(home.Closures, c.Job); err != nil && stage != kv.ChangingKeys {
 			return err
 		}
-		c.began = true
-		if home, err = c.Do(Order{Verb: Begin, Ensemble: Home, Job: c.Job, Run: runOf(held), Ended: home.Ended}); err == nil && !home.Outdated {
-			held = closureOf(home.Closures, c.Prefix)
-			c.run, c.untouched = held.Run, held.Stage == kv.ClosingPrefix
+		c.began = c.began || stage != kv.Withdrawn
+		if home, err = c.do(Order{Verb: Begin, Ensemble: Home, Job: c.Job, Run: runOf(held), Ended: home.Ended, Stage: stage}); err == nil && !home.Outdated {
+			if held = closureOf(home.Closures, c.Prefix); held != nil {
+				c.run, c.untouched = held.Run, held.Stage == kv.ClosingPrefix
+			}
 			return nil
 		}
 	}
 	return err
 }
 
-// end records that the keys are whole before it opens any. So no later run writes where clients have been let in.
-func (c *Command) end(stage kv.Stage) error {
-	if _, err := c.order(Order{Verb: Advance, Ensemble: Home, Stage: stage}); err != nil {
-		return err
-	}
-	return c.open(c.run)
+func (c *Command) advance(ensemble int, stage kv.Stage) error {
+	_, err := c.order(Order{Verb: Advance, Ensemble: ensemble, Stage: stage})
+	return err
 }
 
-func (c *Command) open(run uint64) error {
-	open := func(ensemble int) error {
-		_, err := c.Do(Order{Verb: Open, Ensemble: ensemble, Job: c.Job, Run: run})
-		return err
+// end records that the keys are whole before it opens any. So no later run writes where clients have been let in.
+func (c *Command) end(stage kv.Stage) (err error) {
+	if err = c.advance(Home, stage); err == nil {
+		_, err = c.open(kv.Closure{Job: c.Job, Run: c.run, Stage: stage})
 	}
-	if err := c.Each("opened", func(ensemble int) error {
+	return err
+}
+
+// open ends a run in every ensemble, and returns the home's closures.
+func (c *Command) open(over kv.Closure) (home kv.Closures, _ error) {
+	err := c.homeLast("opened", func(ensemble int) error {
+		a, err := c.do(Order{Verb: Open, Ensemble: ensemble, Job: over.Job, Run: over.Run, Stage: over.Stage})
+		if ensemble == Home {
+			home = a.Closures
+		}
+		return err
+	})
+	return home, err
+}
+
+func (c *Command) homeLast(task Task, do func(ensemble int) error) error {
+	if err := c.Each(task, func(ensemble int) error {
 		if ensemble == Home {
 			return nil
 		}
-		return open(ensemble)
+		return do(ensemble)
 	}); err != nil {
 		return err
 	}
-	return open(Home)
-}
-
-// check refuses an import whose keys hold something else, or whose prefix has other keys.
-func (c *Command) check() (same int, err error) {
-	found, _, err := c.Survey()
-	if err != nil {
-		return 0, err
-	}
-	each := make([]int, c.Ensembles())
-	err = c.Each("compared", func(ensemble int) (err error) {
-		each[ensemble], err = c.compare(ensemble, found.Keys()+found.Replies == 0)
-		return err
-	})
-	for _, n := range each {
-		same += n
-	}
-	if others := found.Keys() - found.ClaimsOutside - found.MadePools - same; err == nil && others > 0 && !c.Merge {
-		err = Refusal{fmt.Errorf("the prefix %q has other keys than the file's, %d in all; delete those, or give --merge, "+
-			"which keeps them, but closes them to clients during the import", c.Prefix, others)}
-	}
-	if err == nil && c.run == 0 && c.Fits != nil {
-		if err = c.Fits(same); err != nil {
-			err = Refusal{err}
-		}
-	}
-	return same, err
-}
-
-// compare rehearses an ensemble's batches or, if the prefix is empty, those that stray from it.
-func (c *Command) compare(ensemble int, isEmpty bool) (same int, err error) {
-	taken := map[string]int64{}
-	for _, late := range []bool{false, true} {
-		for batch, err := range c.Items.Batches(ensemble, late) {
-			var a Answer
-			if err == nil && (batch.Strays || !isEmpty) {
-				a, err = c.order(Order{Verb: Compare, Ensemble: ensemble, Items: batch.Items})
-			}
-			if err != nil {
-				return 0, err
-			} else if at := slices.IndexFunc(a.Takes, func(t Take) bool { return taken[string(t.Pool)] > t.Left }); at >= 0 {
-				a.Conflict = conflict(a.Takes[at].Line, a.Takes[at].Key, kv.ErrPoolIsShort)
-			}
-			if same += a.Same; a.Conflict != "" {
-				return 0, Refusal{errors.New(a.Conflict)}
-			}
-			for _, t := range a.Takes {
-				taken[string(t.Pool)] += t.Amount
-			}
-		}
-	}
-	return same, nil
-}
-
-func (c *Command) write(ensemble int, late bool, done int) error {
-	for batch, err := range c.Items.Batches(ensemble, late) {
-		var a Answer
-		if err == nil && batch.From+batch.Count > done {
-			a, err = c.order(Order{Verb: Write, Ensemble: ensemble, From: batch.From, Items: batch.Items})
-		}
-		if err != nil {
-			return err
-		} else if a.Conflict != "" {
-			return errors.New(a.Conflict)
-		}
-	}
-	return nil
+	return do(Home)
 }
 
 // pages gives an order for each page of an ensemble.
@@ -361,10 +369,32 @@ func (c *Command) pages(verb Verb, ensemble int, visit func(Answer)) error {
 
 // order gives one in this run's name.
 func (c *Command) order(o Order) (Answer, error) {
-	o.Job, o.Run, o.Returns = c.Job, c.run, c.Returns
-	a, err := c.Do(o)
+	o.Job, o.Run = c.Job, c.run
+	a, err := c.do(o)
 	if err == nil && a.Outdated {
 		err = ErrTakenOver
 	}
 	return a, err
+}
+
+// do gives every order of a command, and ends that as soon as an answer shows it to be out of date.
+func (c *Command) do(o Order) (Answer, error) {
+	o.By, o.Generation = c.by, c.generation
+	a, err := c.Do(o)
+	switch atHome := o.Ensemble == Home; {
+	case err != nil:
+	case c.looked && a.Generation > c.generation, atHome && a.Generation != c.first.Generation:
+		err = ErrLoss
+	case atHome && (c.hasNews(a.List, c.first.List) || c.hasNews(a.Past, c.first.Past)):
+		err = ErrTakenOver
+	}
+	return a, err
+}
+
+// hasNews reports whether a list has gained another command's run on any of the prefix's keys, or one has finished its import.
+func (c *Command) hasNews(now, then []kv.Closure) bool {
+	return slices.ContainsFunc(now, func(n kv.Closure) bool {
+		isKnown := func(t kv.Closure) bool { return t.Run == n.Run && (t.Stage == kv.Replaying || n.Stage != kv.Replaying) }
+		return n.By != c.by && n.Overlaps(string(c.Prefix)) && !slices.ContainsFunc(then, isKnown)
+	})
 }

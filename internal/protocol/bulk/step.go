@@ -2,31 +2,39 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/slot"
-	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
+
+// Version is the cluster's from which on it takes orders that change anything.
+const Version compat.Version = 4
 
 // An Order is one step of a job in one ensemble. Any may be repeated, or come late.
 type Order struct {
 	Verb     Verb
 	Ensemble int
 	kv.Job
+	// By is the command's random number. Generation is the cluster's at its start, so an ensemble with a later one has lost data since.
+	By         uint64 `json:",string"`
+	Generation uint32
 	// Run is that of the command. For Begin it is the one that had the prefix at a Look, or zero, and Ended is what that Look found.
 	Run, Ended uint64
-	// Stage is for Advance.
+	// Stage is for Advance and Open. Begin may give ChangingKeys to close a prefix again after a loss, or Withdrawn to leave only a record.
 	Stage kv.Stage `json:",omitzero"`
-	// From is a cursor of table.Scan, or else how many of the ensemble's items come before Items.
-	From  int    `json:",omitzero"`
-	Items []byte `json:",omitzero"`
-	// Returns is set if the items were exported from this very cluster.
-	Returns bool `json:",omitzero"`
+	// From is a cursor of table.Scan, or else how many of the ensemble's items come before Items. Pools is as in Batch.
+	From         int    `json:",omitzero"`
+	Items, Pools []byte `json:",omitzero"`
+	// Returns is set if the items were exported from this very cluster. Moved has the other prefixes that have come here from theirs.
+	Returns bool     `json:",omitzero"`
+	Moved   [][]byte `json:",omitzero"`
 }
 
 // A Verb is what an Order does.
@@ -37,35 +45,41 @@ const (
 	Look Verb = iota + 1
 	Count
 	Compare
-	// Begin closes the prefix in the first ensemble, and numbers a run. Advance records the job's stage there.
+	// Begin closes the prefix in the first ensemble, and numbers a run. Advance records the job's stage.
 	Begin
 	Advance
 	// Close and Open are for each ensemble.
 	Close
 	Open
-	// Write imports some items, and Delete deletes one page of the keys.
+	// Write imports some items, and Delete deletes one page of the keys. Release deletes the copies that have the items' keys.
 	Write
 	Delete
+	Release
 )
+
+// Changes reports whether an order can change anything.
+func (v Verb) Changes() bool { return v >= Begin }
 
 // An Answer is what came of an Order.
 type Answer struct {
-	// Closures are as the order left them.
+	// Closures are as the order left them. Only Look, Begin and Open give their Past.
 	kv.Closures
 	// Generation is the ensemble's. Restarted is for its node to set, if that generation has not been opened to clients yet.
 	Generation uint32 `json:",omitzero"`
 	Restarted  bool   `json:",omitzero"`
-	// Outdated is set if the order did nothing, because another run has come between.
+	// Outdated is set if the order did nothing, because another run or a loss of data has come between.
 	Outdated bool `json:",omitzero"`
 	// Conflict, unless it is empty, says which line of the file cannot be written. Then none of the Items is.
 	Conflict string `json:",omitzero"`
 	// Next is the cursor of the next page, or zero after the last.
 	Next int `json:",omitzero"`
-	// Found is for Count. Same counts the Items with the prefix that were there already.
-	Found Tally `json:",omitzero"`
-	Same  int   `json:",omitzero"`
-	// Takes is for Compare, which cannot tell what earlier batches would have taken.
-	Takes []Take `json:",omitzero"`
+	// Found is for Count. Same counts the Items with the prefix that were there already, and Missing those without a timer that were not.
+	Found         Tally `json:",omitzero"`
+	Same, Missing int   `json:",omitzero"`
+	// Takes and Made are for Compare, which cannot tell what earlier batches would have taken, or which pools outside the prefix they
+	// would have made. Count gives the copies as Takes, and leaves them out of Found.
+	Takes []Take   `json:",omitzero"`
+	Made  [][]byte `json:",omitzero"`
 }
 
 // A Take is a claim that an import would make, and what that and the batch's earlier ones would leave of its pool.
@@ -106,28 +120,33 @@ func (t *Tally) add(o Tally) {
 // A page ends after about so many keys have been looked at, or deleted. Other requests wait for the ensemble's lock meanwhile.
 const lookedPerPage, deletedPerPage = 2048, 128
 
+// The home remembers about a thousand jobs. The others remember the last dozen, in case it loses its data.
+const pastBytesAtHome, pastBytes, bytesOfARun = 48 << 10, 640, 36
+
 // A Step is the kv.Op of an Order.
 type Step struct {
-	order *Order
-	items []Item
+	order        *Order
+	items, pools []Item
 	Answer
 }
 
 // NewStep checks an order for one of so many ensembles.
-func NewStep(o *Order, ensembles int) (*Step, error) {
-	if o.Verb < Look || o.Verb > Delete || o.From < 0 || o.Stage > kv.Abandoned || len(o.Prefix) > table.MaxKeyBytes || o.Verb == Delete && o.File != 0 {
+func NewStep(o *Order, ensembles int) (s *Step, err error) {
+	if o.Verb < Look || o.Verb > Release || o.From < 0 || o.Stage > kv.Replaying || len(o.Prefix) > table.MaxKeyBytes || o.Verb == Delete && o.File != 0 {
 		return nil, errors.New("the order is malformed")
+	} else if o.Verb.Changes() && o.By == 0 {
+		return nil, errors.New("this tutti is older than the nodes; run the command with their release")
 	}
-	s := &Step{order: o}
-	for r := codec.NewReader(o.Items); r.More(); {
-		item := ReadItem(&r)
-		r.Require(slot.Ensemble(slot.Of(item.Key), ensembles) == o.Ensemble)
-		if err := errors.Join(r.Err(), item.Check()); err != nil {
-			return nil, err
+	read := func(encoded []byte) (items []Item) {
+		for r := codec.NewReader(encoded); err == nil && r.More(); {
+			item := ReadItem(&r)
+			r.Require(slot.Ensemble(slot.Of(item.Key), ensembles) == o.Ensemble)
+			items, err = append(items, item), errors.Join(r.Err(), item.Check())
 		}
-		s.items = append(s.items, item)
+		return items
 	}
-	return s, nil
+	s = &Step{order: o, items: read(o.Items), pools: read(o.Pools)}
+	return s, err
 }
 
 // Run implements kv.Op.
@@ -135,16 +154,23 @@ func (s *Step) Run(txn *kv.Txn) {
 	tx, o := kv.Raw{Txn: txn}, s.order
 	tx.PassClosures()
 	s.Answer = Answer{Closures: tx.Closures(), Generation: tx.Basis().Generation}
-	switch held := closureOf(s.Closures, o.Prefix); o.Verb {
+	held := closureOf(s.Closures, o.Prefix)
+	if s.Outdated = o.Verb.Changes() && s.Generation > o.Generation; s.Outdated {
+		return
+	}
+	switch o.Verb {
 	case Count:
-		s.count(tx)
+		s.count(tx, cmp.Or(held, new(kv.Closure)))
 	case Compare:
-		s.put(tx, s.items, tx.Basis().Now.Elapsed)
+		s.put(tx, cmp.Or(held, new(kv.Closure)), s.items, tx.Basis().Now.Elapsed)
 		tx.Discard()
 	case Begin, Close, Open:
 		s.Outdated = !s.closeOrOpen(tx, held)
-	case Advance, Write, Delete:
+	case Advance, Write, Delete, Release:
 		s.Outdated = held == nil || held.Run != o.Run || !held.Is(o.Job) || !s.work(tx, held)
+	}
+	if o.Verb != Look && o.Verb != Begin && o.Verb != Open {
+		s.Past = nil
 	}
 }
 
@@ -164,49 +190,88 @@ func runOf(held *kv.Closure) uint64 {
 
 // closeOrOpen reports false if the order is outdated. No shortage of room refuses it.
 func (s *Step) closeOrOpen(tx kv.Raw, held *kv.Closure) bool {
-	o := s.order
-	switch {
+	switch o := s.order; {
 	case o.Verb == Open:
-		s.Ended = max(s.Ended, o.Run)
 		s.List = slices.DeleteFunc(s.List, func(c kv.Closure) bool { return bytes.Equal(c.Prefix, o.Prefix) && c.Run <= o.Run })
-	case o.Verb == Begin && runOf(held) == o.Run && s.Ended == o.Ended && obstacle(s.Closures, o.Job) == nil && !isOver(held):
-		s.take(held, uint64(tx.Version()))
+		s.remember(o.Run)
 	case o.Verb == Close && held != nil && o.Run == held.Run:
 		return true
 	case o.Verb == Close && o.Run > max(s.Ended, runOf(held)):
 		s.take(held, o.Run)
-	default:
+	case o.Verb == Close || needsNoRun(held, o.Job, o.Generation):
 		return false
+	case runOf(held) != o.Run || s.Ended != o.Ended || o.Stage != kv.ChangingKeys && obstacle(s.Closures, o.Job) != nil:
+		return held != nil && held.Run != o.Run && held.By == o.By && held.Is(o.Job) // An earlier try has applied.
+	case o.Stage == kv.Withdrawn:
+		s.remember(uint64(tx.Version()))
+	default:
+		s.take(held, uint64(tx.Version()))
 	}
 	tx.Urge(kv.Settling)
 	tx.SetClosures(s.Closures)
 	return true
 }
 
-// take gives the prefix to a run. Another job starts afresh, but keeps the stage, since the keys may be half changed.
-func (s *Step) take(held *kv.Closure, run uint64) {
-	switch job := s.order.Job; {
-	case held == nil:
-		s.List = append(s.List, kv.Closure{Job: job, Run: run})
-	case held.Is(job):
-		held.Run = run
-	default:
-		*held = kv.Closure{Job: job, Run: run, Stage: held.Stage}
+// remember notes that a run has ended. One that changed nothing matters only to runs that are stale, and those ask the home.
+func (s *Step) remember(run uint64) {
+	o := s.order
+	s.Ended = max(s.Ended, run)
+	if (o.Ensemble == Home || o.Stage != kv.Withdrawn) && !slices.ContainsFunc(s.Past, func(c kv.Closure) bool { return c.Run == run }) {
+		s.Past = newest(append(s.Past, kv.Closure{Job: o.Job, Run: run, Stage: o.Stage, By: o.By}), o.Ensemble)
 	}
 }
 
-func isOver(held *kv.Closure) bool { return held != nil && held.Stage >= kv.Finished }
+// newest returns as many of the last runs as an ensemble keeps, which is at least one.
+func newest(past []kv.Closure, ensemble int) []kv.Closure {
+	room := pastBytes
+	if ensemble == Home {
+		room = pastBytesAtHome
+	}
+	for i, c := range slices.Backward(past) {
+		if room -= len(c.Prefix) + bytesOfARun; room < 0 {
+			return past[min(i+1, len(past)-1):]
+		}
+	}
+	return past
+}
+
+// take gives the prefix to a run. Another job starts afresh, but keeps the stage and the pools, since the keys may be half changed.
+func (s *Step) take(held *kv.Closure, run uint64) {
+	o := s.order
+	if held == nil {
+		s.List = append(s.List, kv.Closure{})
+		held = &s.List[len(s.List)-1]
+	}
+	if !held.Is(o.Job) {
+		held.Done, held.TimersFrom = 0, 0
+	} else if held.By == 0 && o.File != 0 {
+		held.Done = 0 // The keys that release 0.5 has written may lack their guards.
+	}
+	held.Job, held.Run, held.By, held.Stage = o.Job, run, o.By, min(held.Stage, kv.ChangingKeys)
+}
+
+func isOver(held *kv.Closure) bool { return held != nil && held.Stage.IsOver() }
+
+// needsNoRun reports whether it is too late for a job to take a closure over.
+func needsNoRun(held *kv.Closure, job kv.Job, generation uint32) bool {
+	return isOver(held) || isWhole(held, generation) && held.Is(job)
+}
 
 // work carries out an order of the run that holds the prefix. It reports false if that is outdated all the same.
 func (s *Step) work(tx kv.Raw, held *kv.Closure) bool {
 	switch o := s.order; {
-	case o.Verb == Advance && !isOver(held):
-		held.Stage = max(held.Stage, o.Stage)
-		tx.Urge(kv.Settling)
+	case isOver(held) || held.Stage == kv.Replaying && !o.Stage.IsOver():
+		return o.Verb == Advance && held.Stage == o.Stage
+	case o.Verb == Advance && o.Stage == kv.ChangingKeys && o.Ensemble != Home:
+		return true
 	case o.Verb == Advance:
-		return held.Stage == o.Stage
+		held.Stage, held.Generation = o.Stage, o.Generation
+		tx.Urge(kv.Settling)
+	case o.Verb == Release:
+		s.release(tx)
+		return true
 	case o.Verb == Delete:
-		if held.Done += s.delete(tx); len(tx.Changes()) == 0 {
+		if held.Done += s.delete(tx, held); len(tx.Changes()) == 0 {
 			return true
 		}
 	case o.From > held.Done: // The ensemble has lost data.
@@ -218,7 +283,7 @@ func (s *Step) work(tx kv.Raw, held *kv.Closure) bool {
 		if held.TimersFrom == 0 && slices.ContainsFunc(items, func(item Item) bool { return item.Timer.IsDuration() }) {
 			held.TimersFrom = max(tx.Basis().Now.Elapsed, 1)
 		}
-		if s.put(tx, items, held.TimersFrom); s.Conflict != "" {
+		if s.put(tx, held, items, held.TimersFrom); s.Conflict != "" {
 			tx.Discard()
 			return true
 		}
@@ -228,55 +293,20 @@ func (s *Step) work(tx kv.Raw, held *kv.Closure) bool {
 	return true
 }
 
-// put counts all durations from one time, so keys that ended together still do, however many writes they take.
-func (s *Step) put(tx kv.Raw, items []Item, timersFrom elapsed.Time) {
-	for _, item := range items {
-		if s.isOthers(tx, &item) {
-			continue
-		}
-		if item.Timer.IsDuration() {
-			item.Timer = table.Duration(timersFrom + elapsed.Time(min(item.Timer.End(), table.LatestEnd-int64(timersFrom))))
-		}
-		switch same, err := tx.Put(&item.Item); {
-		case err != nil:
-			s.Conflict = conflict(item.Line, item.Key, err)
-			return
-		case same && bytes.HasPrefix(item.Key, s.order.Prefix):
-			s.Same++
-		case !same && item.Form == table.ClaimForm && s.order.Verb == Compare:
-			s.Takes = append(s.Takes, Take{item.Line, item.Key, item.Pool, item.Amount, tx.LeftFor(&item.Item)})
-		}
-	}
-}
-
-// isOthers reports whether an item is to be left out. A file has every claim of a pool outside its prefix, so that the pool can be made
-// whole. But if the pool has stayed here, so have its other claims, and those that are missing have been released. A pool that takes have
-// made may have ended with those, so it counts as having stayed. Any other is not lasting before its own item, which comes last.
-func (s *Step) isOthers(tx kv.Raw, item *Item) bool {
-	switch prefix := s.order.Prefix; {
-	case bytes.HasPrefix(item.Key, prefix):
-		return false
-	case item.Form == table.PoolForm:
-		return tx.IsLastingPool(item.Key)
-	case item.Form != table.ClaimForm || bytes.HasPrefix(item.Pool, prefix):
-		return false
-	}
-	return item.MakesPool && s.order.Returns || tx.IsLastingPool(item.Pool)
-}
-
-// page visits some of the entries that belong to the prefix, until enough says so. A claim does if its pool does, and a mark
-// if its key may come to.
-func (s *Step) page(tx kv.Raw, enough func() bool, visit func(table.Entry)) {
+// page visits some of the entries that belong to the prefix, until enough says so. So do the pools that an unfinished import
+// has made. A claim does if its pool does, and a mark if its key may come to.
+func (s *Step) page(tx kv.Raw, held *kv.Closure, enough func() bool, visit func(table.Entry)) {
 	const stride = 64
-	prefix := s.order.Prefix
-	isClaimOfIt := func(e table.Entry) bool {
-		return e.Form() == table.ClaimForm && bytes.HasPrefix(table.ReadClaim(e).Pool, prefix)
+	covers := func(key []byte) bool {
+		_, isMade := held.HasPool(key)
+		return isMade || s.isInside(key)
 	}
+	isClaimOfIt := func(e table.Entry) bool { return e.Form() == table.ClaimForm && covers(table.ReadClaim(e).Pool) }
 	keys := tx.AllKeys()
 	s.Next = s.order.From
 	for looked := 0; looked == 0 || s.Next != 0 && looked < lookedPerPage && !enough(); looked += stride {
 		s.Next = keys.Scan(s.Next, stride, func(e table.Entry) {
-			belongs := bytes.HasPrefix(e.Key, prefix) || isClaimOfIt(e.Unmarked()) || e.IsMark() && isClaimOfIt(table.ReadMark(e).Intent)
+			belongs := covers(e.Key) || isClaimOfIt(e.Unmarked()) || e.IsMark() && isClaimOfIt(table.ReadMark(e).Intent)
 			if belongs && !table.IsReserved(e.Key) && !tx.Basis().Horizon.Ends(e) {
 				visit(e)
 			}
@@ -285,9 +315,9 @@ func (s *Step) page(tx kv.Raw, enough func() bool, visit func(table.Entry)) {
 }
 
 // count takes a marked key as it was while the prefix is open. Once a run has closed it, the mark is waited for.
-func (s *Step) count(tx kv.Raw) {
-	found, prefix := &s.Found, s.order.Prefix
-	s.page(tx, func() bool { return false }, func(e table.Entry) {
+func (s *Step) count(tx kv.Raw, held *kv.Closure) {
+	found := &s.Found
+	s.page(tx, held, func() bool { return false }, func(e table.Entry) {
 		if e.IsMark() && s.order.Run != 0 {
 			tx.WaitToMark(e.Key, true)
 		}
@@ -295,7 +325,10 @@ func (s *Step) count(tx kv.Raw) {
 		if _, shown := e.Shown(); !shown || tx.Basis().Now.Reaches(e.Expiry.Due()) {
 			return
 		}
-		switch {
+		switch claim := table.ReadClaim(e); {
+		case s.isCopy(tx, e):
+			s.Takes = append(s.Takes, Take{Key: bytes.Clone(e.Key), Pool: bytes.Clone(claim.Pool), Amount: claim.Amount})
+			return
 		case e.Kind == table.Saved:
 			found.Replies++
 			return
@@ -307,9 +340,9 @@ func (s *Step) count(tx kv.Raw) {
 			if found.Strings++; e.Guarded {
 				found.Guarded++
 			}
-		case !bytes.HasPrefix(e.Key, prefix):
+		case !s.isInside(e.Key):
 			found.Claims, found.ClaimsOutside = found.Claims+1, found.ClaimsOutside+1
-		case !bytes.HasPrefix(table.ReadClaim(e).Pool, prefix):
+		case !s.isInside(claim.Pool):
 			found.Claims, found.PoolsOutside = found.Claims+1, found.PoolsOutside+1
 		default:
 			found.Claims++
@@ -321,8 +354,8 @@ func (s *Step) count(tx kv.Raw) {
 }
 
 // delete returns how many keys it has removed. Saved replies stay, or a request that is sent again could apply twice.
-func (s *Step) delete(tx kv.Raw) (deleted int) {
-	s.page(tx, func() bool { return len(tx.Changes()) >= deletedPerPage }, func(e table.Entry) {
+func (s *Step) delete(tx kv.Raw, held *kv.Closure) (deleted int) {
+	s.page(tx, held, func() bool { return len(tx.Changes()) >= deletedPerPage }, func(e table.Entry) {
 		if e.Kind != table.Saved {
 			tx.Purge(e.Key)
 		}

@@ -41,7 +41,7 @@ func (f Finder) Find(lookup *table.Lookup, arrived mono.Time) {
 	if l.marks != nil && slices.ContainsFunc(lookup.Keys, func(s table.Sought) bool { return l.tickets.Locks(s.Key, l.committed) }) {
 		return
 	}
-	if l.closed != nil && slices.ContainsFunc(lookup.Keys, func(s table.Sought) bool { return l.closed.Of(s.Key) != nil }) {
+	if l.closed != nil && slices.ContainsFunc(lookup.Keys, func(s table.Sought) bool { return l.closed.Of(s.Key, false) != nil }) {
 		return
 	}
 	warrant := table.Warrant{LeasedUntil: l.leasedUntil, Committed: l.committed, Horizon: l.expiry.horizon, Clock: p.Clock}

@@ -18,7 +18,7 @@ type Item struct {
 	Value   []byte
 	Guarded bool
 	Reserve int
-	// Capacity is a pool's, or the one with which a claim makes its pool. Used is how much of that pool may be taken in any case.
+	// Capacity is a pool's, or the one with which a claim makes its pool. Used is how much of that pool may be taken, if that is more.
 	Pool                   []byte
 	Amount, Capacity, Used int64
 	Timer                  table.Timer
@@ -26,13 +26,13 @@ type Item struct {
 
 // These are the reasons for which Put refuses.
 var (
-	errItemDiffers = errors.New("exists already, with another value, timer or guard")
+	errItemDiffers = errors.New("exists already, with another value or timer")
 	errNoPool      = errors.New("is a claim, but its pool's key holds something else")
-	ErrPoolIsShort = errors.New("is a claim, but its pool has too few left")
 )
 
 // Put writes an item with a fresh version. It leaves a key as it is if that equals the item, and reports so.
-// It refuses any other key that exists. The caller must check for Blocked first.
+// It only adds a guard that such a key lacks, and refuses any other key that exists. The caller must check for Blocked first,
+// and that something is LeftFor a claim.
 func (r Raw) Put(item *Item) (wasThere bool, err error) {
 	old, present := r.load(item.Key)
 	switch {
@@ -40,6 +40,10 @@ func (r Raw) Put(item *Item) (wasThere bool, err error) {
 	case old.IsMark():
 		r.block(item.Key, marking)
 	case present && item.equals(old):
+		if item.Guarded && isUnguarded(old) {
+			old.Guarded = true
+			r.change(old)
+		}
 		return true, nil
 	case item.Form == table.PoolForm && (!present || IsMadeByATake(old)): // Its claims may have come first.
 		r.Pools().SetCapacity(item.Key, item.Capacity)
@@ -57,8 +61,8 @@ func (r Raw) Put(item *Item) (wasThere bool, err error) {
 	return false, nil
 }
 
-// equals lets only the time differ that a duration has left, and the stored key have a guard that the item lacks. A hold may have
-// the same value as its sale, so it must not pass for that.
+// equals lets only the guard differ, and the time that a duration has left. A hold may have the same value as its sale, so it must
+// not pass for that.
 func (item *Item) equals(stored table.Entry) bool {
 	shown, _ := stored.Shown()
 	sameTimer := item.Timer.IsDuration() == shown.Expiry.IsDuration() && (item.Timer.IsDuration() || item.Timer.End() == shown.Expiry.End())
@@ -69,14 +73,16 @@ func (item *Item) equals(stored table.Entry) bool {
 		capacity, lasting := CapacityOf(stored)
 		return lasting && capacity == item.Capacity
 	}
-	return sameTimer && item.Form == 0 && shown.Kind == table.Plain && bytes.Equal(shown.Value, item.Value) && (stored.Guarded || !item.Guarded)
+	return sameTimer && item.Form == 0 && shown.Kind == table.Plain && bytes.Equal(shown.Value, item.Value)
 }
 
-// IsLastingPool reports whether a key is a pool that has been given a capacity.
-func (r Raw) IsLastingPool(key []byte) bool {
+// LastingCapacity returns that of a pool which has been given one, or false.
+func (r Raw) LastingCapacity(key []byte) (int64, bool) {
 	stored, _ := r.load(key)
-	stored = stored.Unmarked()
-	return stored.IsPool() && !IsMadeByATake(stored)
+	if stored = stored.Unmarked(); stored.IsPool() {
+		return CapacityOf(stored)
+	}
+	return 0, false
 }
 
 // putClaim is a take, since the pool may lie outside the closed prefix, and be in use.
@@ -89,10 +95,8 @@ func (ps Pools) putClaim(item *Item) error {
 	if !p.stored {
 		p.capacity = item.Capacity
 	}
-	if used := p.used() + item.Amount; p.taking > 0 && used > p.takingUpTo {
+	if p.taking > 0 && p.used()+item.Amount > p.takingUpTo {
 		ps.block(p.key, taking)
-	} else if used > max(p.capacity, item.Used) {
-		return ErrPoolIsShort
 	}
 	asTaken := pool{key: p.key, capacity: item.Capacity}
 	e := table.Entry{Key: item.Key, Value: asTaken.claimFor(item.Amount), Version: ps.basis.Next, Expiry: ps.claimTimer(item.Timer), Kind: table.Pooled}

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,6 +19,8 @@ type Job struct {
 	Prefix []byte
 	// File is the digest of what is imported, and zero for a delete.
 	File uint64 `json:",string"`
+	// Source is a digest of the cluster from which the file was exported, and zero unless it is an export.
+	Source uint64 `json:",string"`
 }
 
 // Is reports whether two jobs are the same.
@@ -40,10 +43,10 @@ func (j Job) Name() string {
 
 // Refusal tells a client why it is kept out.
 func (j Job) Refusal() string {
-	return fmt.Sprintf("the keys that start with %q are closed until their %s has finished, so nothing was done; see tutti status", j.Prefix, j.Name())
+	return fmt.Sprintf("the keys that start with %q are closed for their %s, so nothing was done; see tutti status", j.Prefix, j.Name())
 }
 
-// A Stage is how far a job has got in the whole cluster. It never falls while the job lasts.
+// A Stage is how far a job has got in the whole cluster.
 type Stage uint8
 
 const (
@@ -53,24 +56,45 @@ const (
 	// Finished and Abandoned mean that the keys will not be changed again, so ensembles are being opened.
 	Finished
 	Abandoned
+	// Withdrawn is Abandoned for a job that has changed no key.
+	Withdrawn
+	// Replaying means that an export has been written whole, and waits for an operator to put later sales back and to open it.
+	Replaying
 )
+
+// IsOver reports whether clients may have been let in.
+func (s Stage) IsOver() bool { return s == Finished || s == Abandoned || s == Withdrawn }
 
 // A Closure is one job's hold on one ensemble.
 type Closure struct {
 	Job
 	// Run numbers the command that may work on the job. A later one takes it over.
 	Run uint64
-	// Stage is kept only in the first ensemble.
+	// Stage is the job's only in the first ensemble. The others keep it so that they know when to let a replay in.
 	Stage Stage
 	// Done counts the items that an import has been through here, or the keys that a delete has removed.
 	Done int
 	// TimersFrom is when the import's durations began here, or zero.
 	TimersFrom elapsed.Time
+	// By is the random number of the command that has the run.
+	By uint64 `json:",string"`
+	// Generation is the cluster's when the stage was last set. A loss of data since then may have undone it.
+	Generation uint32
+	// Pools has, in order, those outside the prefix that the import has made here. They are closed with it.
+	Pools [][]byte `json:"-"`
 }
 
-// Closures is an ensemble's. No two have the same prefix.
+// HasPool reports whether a key is among its Pools, or else where it would be.
+func (c *Closure) HasPool(key []byte) (at int, has bool) {
+	return slices.BinarySearchFunc(c.Pools, key, bytes.Compare)
+}
+
+// Closures is an ensemble's.
 type Closures struct {
+	// No two in the List have the same prefix.
 	List []Closure
+	// Past has the latest runs that have opened their prefixes, oldest first.
+	Past []Closure `json:",omitzero"`
 	// Ended is the highest run that has opened its prefix here. No run up to that can close one, so a late order does no harm.
 	Ended uint64
 }
@@ -82,17 +106,40 @@ var ClosuresName = slices.Clip(table.HiddenName(table.ClosuresForm, nil))
 func ReadClosures(e table.Entry) (cs Closures) {
 	r := e.Fields()
 	for cs.Ended = r.Uint(); r.More(); {
-		cs.List = append(cs.List, Closure{Job{slices.Clone(r.Bytes()), r.Fixed()}, r.Uint(), Stage(r.Uint()), int(r.Uint()), elapsed.Time(r.Int())})
+		c := Closure{Job: Job{Prefix: slices.Clone(r.Bytes()), File: r.Fixed()}, Run: r.Uint(), Stage: Stage(r.Uint()), Done: int(r.Uint()), TimersFrom: elapsed.Time(r.Int())}
+		list := &cs.List
+		if e.Form() == table.JobsForm {
+			c.Source, c.By, c.Generation = r.Uint(), r.Uint(), uint32(r.Uint())
+			for pools := codec.NewReader(r.Bytes()); pools.More(); {
+				c.Pools = append(c.Pools, slices.Clone(pools.Bytes()))
+			}
+			if r.Bool() {
+				list = &cs.Past
+			}
+		}
+		*list = append(*list, c)
 	}
 	return cs
 }
 
-// Entry encodes cs.
+// Entry encodes cs. It has the form of cluster version 3 if that can say all, as when that version's backup is restored.
 func (cs Closures) Entry(version table.Seq) table.Entry {
-	b := codec.AppendUint([]byte{byte(table.ClosuresForm)}, cs.Ended)
-	for _, c := range cs.List {
+	form := table.ClosuresForm
+	if len(cs.Past) > 0 || slices.ContainsFunc(cs.List, func(c Closure) bool { return c.By != 0 || len(c.Pools) > 0 }) {
+		form = table.JobsForm
+	}
+	b := codec.AppendUint([]byte{byte(form)}, cs.Ended)
+	for i, c := range slices.Concat(cs.List, cs.Past) {
 		b = codec.AppendUint(codec.AppendFixed(codec.AppendBytes(b, c.Prefix), c.File), c.Run)
 		b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, c.Stage), c.Done), c.TimersFrom)
+		if form == table.JobsForm {
+			var pools []byte
+			for _, pool := range c.Pools {
+				pools = codec.AppendBytes(pools, pool)
+			}
+			b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.Source), c.By), c.Generation)
+			b = codec.AppendBool(codec.AppendBytes(b, pools), i >= len(cs.List))
+		}
 	}
 	return table.Entry{Key: ClosuresName, Value: b, Version: version, Kind: table.Pooled}
 }
@@ -106,11 +153,12 @@ func ClosedIn(keys *table.Table) *Closures {
 	return nil
 }
 
-// Of returns the job that has closed a key, or nil.
-func (cs *Closures) Of(key []byte) *Job {
+// Of returns the closure that covers a key, or nil. One that waits for a replay does not keep that out.
+func (cs *Closures) Of(key []byte, isReplay bool) *Closure {
 	for i := range cs.List {
-		if prefix := cs.List[i].Prefix; len(key) >= len(prefix) && string(key[:len(prefix)]) == string(prefix) && !table.IsReserved(key) {
-			return &cs.List[i].Job
+		c := &cs.List[i]
+		if _, isPool := c.HasPool(key); (isPool || bytes.HasPrefix(key, c.Prefix) && !table.IsReserved(key)) && !(isReplay && c.Stage == Replaying) {
+			return c
 		}
 	}
 	return nil
@@ -130,9 +178,9 @@ func (cs *Closures) Find(wanted func(Job) bool) *Job {
 // its request was prepared on keys that were open, and the job waits for it. No job touches a saved reply, so a resend still gets that.
 func (tx *Txn) meetsClosure(key []byte) {
 	b := &tx.basis
-	if job := b.Closed.Of(key); job != nil && tx.closedBy == nil && tx.urgency != Settling {
+	if c := b.Closed.Of(key, tx.Pass.Early); c != nil && tx.closedBy == nil && tx.urgency != Settling {
 		if e, _ := b.get(key, 0); e.Kind != table.Saved || b.Horizon.Ends(e) || b.Now.Reaches(e.Expiry.Due()) {
-			tx.closedBy = job
+			tx.closedBy = &c.Job
 		}
 	}
 }

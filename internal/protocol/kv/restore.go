@@ -7,7 +7,7 @@ import (
 // Restore writes a Settled entry, unless its key is present. The ensemble must have been founded since the backup.
 // A pool's sums are made afresh from its claims, which may come before it or after.
 func (tx *Txn) Restore(e table.Entry) {
-	if (Raw{tx}).PassClosures(); e.Form() == table.ClosuresForm {
+	if (Raw{tx}).PassClosures(); e.OfJobs() {
 		Raw{tx}.SetClosures(ReadClosures(e))
 	}
 	if _, shown := e.Shown(); !shown || e.IsMark() || table.IsReserved(e.Key) {

@@ -26,7 +26,9 @@ func (tx *Txn) Scan(cursor, limit int, visit func(table.Entry)) (next, left int)
 func (ns Names) Scan(cursor, limit int, visit func(table.Entry)) (next, left int) {
 	tx := ns.Txn
 	tx.depends, left = tx.basis.Next-1, limit
-	tx.closedBy = tx.basis.Closed.Find(func(j Job) bool { return ns.Reaches == nil || ns.Reaches(j) })
+	tx.closedBy = tx.basis.Closed.Find(func(j Job) bool {
+		return (ns.Reaches == nil || ns.Reaches(j)) && tx.basis.Closed.Of(j.Prefix, tx.Pass.Early) != nil
+	})
 	next = tx.basis.Keys.Scan(cursor, limit, func(e table.Entry) {
 		left--
 		inDoubt := tx.mayComeOrGo(&e)

@@ -39,8 +39,11 @@ const (
 	// FeedForm is what an ensemble has recorded for feeds, and GroupForm how far their readers have got.
 	FeedForm
 	GroupForm
-	// ClosuresForm lists the prefixes that are closed to clients.
+	// ClosuresForm lists the prefixes that are closed to clients. JobsForm is the same entry from cluster version 4 on.
 	ClosuresForm
+	JobsForm
+	// CopiesForm names a write in which an import made claims outside its prefix.
+	CopiesForm
 )
 
 func (k Kind) formOf(value []byte) Form {
@@ -58,6 +61,9 @@ func (e *Entry) IsPool() bool { return e.Form() == PoolForm || e.Form() == Unbor
 
 // OfFeeds reports whether e is part of a feed or of its groups.
 func (e *Entry) OfFeeds() bool { return e.Form() == FeedForm || e.Form() == GroupForm }
+
+// OfJobs reports whether e is an ensemble's list of imports and deletes.
+func (e *Entry) OfJobs() bool { return e.Form() == ClosuresForm || e.Form() == JobsForm }
 
 // IsMark reports whether ReadMark can read e.
 func (e *Entry) IsMark() bool {

@@ -7,10 +7,10 @@ func (s Snapshot) Portable(e Entry) (_ Entry, live bool) {
 	switch {
 	case e.Form() == CommitForm || e.OfFeeds():
 		return e, true
-	case e.Form() == ClosuresForm:
+	case e.OfJobs():
 		r := e.Fields()
 		r.Uint()
-		return e, r.More() // A number is all that it has unless a prefix is closed.
+		return e, r.More() // A number is all that it has unless it lists a job.
 	case e.IsMark():
 		m := ReadMark(e)
 		if !m.IsWritten() {

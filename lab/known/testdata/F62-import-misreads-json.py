@@ -15,6 +15,8 @@ def main() -> tuple[int, str]:
             )
         taken = c.run("import", path).returncode == 0
         assert taken or not control
+        if taken:
+            c.must("open", "--prefix", prefix)
         return taken
 
     if imported("a:", '"value":"hold:ann","guarded":true,"left_us":%d' % (1 if control else 0)):

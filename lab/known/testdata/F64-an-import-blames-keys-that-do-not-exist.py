@@ -18,8 +18,9 @@ def main() -> tuple[int, str]:
     open(tmp + "/gig.jsonl", "w").write(export.out() + "\n")
     c.must("delete", "--prefix", "{gig:", "--yes")
     c.must("import", tmp + "/gig.jsonl")
+    c.must("open", "--prefix", "{gig:")
     time.sleep(4)
-    again = c.run("import", tmp + "/gig.jsonl")
+    again = c.run("import", tmp + "/gig.jsonl", "--again")
     mine, cursor, others = {json.loads(l).get("key") for l in open(tmp + "/gig.jsonl")}, "0", 0
     while True:
         cursor, keys = r("SCAN", cursor, "COUNT", 1000)

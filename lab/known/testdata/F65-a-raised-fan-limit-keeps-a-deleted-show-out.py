@@ -15,6 +15,7 @@ def main() -> tuple[int, str]:
     assert r("POOL.TAKE", "fan:{ann}", "other:{ann}:1", 2 if env("CONTROL", 0) else 4, "MAX", 8)
     c.must("delete", "--prefix", "gig:", "--yes")
     say(c.run("import", tmp + "/gig.jsonl").said().splitlines()[-1])
+    c.run("open", "--prefix", "gig:")
     seat = r("GET", "gig:{row1}:a")
     return int(seat != "sold:bob"), f"Bob's seat is now {seat}"
 

@@ -57,7 +57,8 @@ function alerts(o) {
   if (o.returned) all.push(h('div.alert.warn', h('span', 'Lost, but running'), h('span', `${o.returned.why}.`), advice(o.returned.remedy)));
   for (const closed of o.closed_prefixes ?? []) {
     all.push(h('div.alert.warn', h('span', `The prefix ${JSON.stringify(closed.prefix)} is closed`),
-      h('span', `Clients are refused until its ${closed.for} has finished.`), advice('If that command has stopped, see the way out: tutti status')));
+      h('span', closed.finished ? `Its ${closed.for} has finished, and clients are refused until it is opened.` : `Clients are refused until its ${closed.for} has finished.`),
+      advice('If that command has stopped, see the way out: tutti status')));
   }
   for (const [name, group] of groups(o)) if (group.warning) all.push(h('div.alert.warn', h('span', name), h('span', `It ${group.warning}.`)));
   const warned = new Map();

@@ -1,0 +1,206 @@
+package bulk
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+)
+
+// File is what an import writes.
+type File interface {
+	// Batches yields an ensemble's early items, or else its late ones, in the same order in every run. The late ones are those
+	// with durations, which so lose the least time, and then the pools outside the prefix.
+	Batches(ensemble int, late bool) iter.Seq2[Batch, error]
+}
+
+// A Batch is the items of one write.
+type Batch struct {
+	// From counts the ensemble's earlier items.
+	From, Count int
+	Items       []byte
+	// Strays is set if any of them, or its pool, lies outside the prefix. Pools has the items of such pools, if the file has any.
+	Strays bool
+	Pools  []byte
+}
+
+// A closure lists the pools that its import has made, and one write must have room for all the closures.
+const mostPoolBytes = 256 << 10
+
+// Import writes the Items, and returns how many of those with the prefix were there before this run. An export then stays closed.
+// An import that has been done before writes nothing, and succeeds only if its keys are still there.
+func (c *Command) Import() (same int, _ Outcome, _ error) {
+	outcome, err := c.carryOut(func() (err error) {
+		same, err = c.check()
+		return err
+	}, func(done []int) (err error) {
+		if c.copies == nil && c.Source != 0 {
+			_, _, err = c.Survey()
+		}
+		if err == nil {
+			err = c.Each("written", func(ensemble int) error {
+				if err := c.release(ensemble); err != nil {
+					return err
+				}
+				return c.write(ensemble, false, done[ensemble])
+			})
+		}
+		if err == nil {
+			err = c.Each("given their holds", func(ensemble int) error { return c.write(ensemble, true, done[ensemble]) })
+		}
+		return err
+	})
+	if errors.Is(err, ErrRepeat) {
+		var found comparison
+		if found, err = c.compareAll(false); err == nil && found.missing > 0 {
+			err = Refusal{fmt.Errorf("%d of its keys have gone", found.missing)}
+		}
+		if _, differs := errors.AsType[Refusal](err); differs {
+			err = Refusal{fmt.Errorf("%w: %v", ErrRepeat, err)}
+		}
+	}
+	return same, outcome, err
+}
+
+// check refuses an import whose keys hold something else, or whose prefix has other keys.
+func (c *Command) check() (same int, err error) {
+	tally, _, err := c.Survey()
+	if err != nil {
+		return 0, err
+	}
+	found, err := c.compareAll(tally.Keys()+tally.Replies == 0)
+	if others := tally.Keys() - tally.ClaimsOutside - tally.MadePools - found.same; err == nil && others > 0 && !c.Merge {
+		err = Refusal{fmt.Errorf("the prefix %q has other keys than the file's, %d in all; if it is the right prefix, --merge "+
+			"keeps them, but closes them to clients during the import", c.Prefix, others)}
+	}
+	if err == nil && c.run == 0 && c.Fits != nil {
+		if err = c.Fits(found.same); err != nil {
+			err = Refusal{err}
+		}
+	}
+	return found.same, err
+}
+
+// A comparison sums up Answer.Same and Answer.Missing.
+type comparison struct{ same, missing int }
+
+func (c *Command) compareAll(isEmpty bool) (all comparison, _ error) {
+	each := make([]comparison, c.Ensembles())
+	err := c.Each("compared", func(ensemble int) error { return c.compare(ensemble, isEmpty, &each[ensemble]) })
+	for _, found := range each {
+		all = comparison{all.same + found.same, all.missing + found.missing}
+	}
+	return all, err
+}
+
+// compare rehearses an ensemble's batches or, if the prefix is empty, those that stray from it.
+func (c *Command) compare(ensemble int, isEmpty bool, found *comparison) error {
+	released, err := c.released(ensemble)
+	if err != nil {
+		return err
+	}
+	taken, made, madeBytes := map[string]int64{}, map[string]bool{}, 0
+	for _, t := range released {
+		taken[string(t.Pool)] -= t.Amount
+	}
+	for batch, err := range c.batches(ensemble) {
+		var a Answer
+		if err == nil && (batch.Strays || !isEmpty) {
+			a, err = c.order(c.orderOf(Compare, ensemble, batch))
+		}
+		if err != nil {
+			return err
+		} else if at := slices.IndexFunc(a.Takes, func(t Take) bool { return t.Amount > 0 && taken[string(t.Pool)] > t.Left }); at >= 0 {
+			a.Conflict = conflict(a.Takes[at].Line, a.Takes[at].Key, errPoolIsShort)
+		}
+		for _, t := range a.Takes {
+			taken[string(t.Pool)] += t.Amount
+		}
+		for _, pool := range a.Made {
+			if !made[string(pool)] {
+				made[string(pool)], madeBytes = true, madeBytes+len(pool)+1
+			}
+		}
+		if found.same, found.missing = found.same+a.Same, found.missing+a.Missing; a.Conflict != "" {
+			return Refusal{errors.New(a.Conflict)}
+		} else if madeBytes > mostPoolBytes {
+			return Refusal{errors.New("the file has too many pools outside its prefix that are absent here; export a prefix that covers them")}
+		}
+	}
+	return nil
+}
+
+func (c *Command) batches(ensemble int) iter.Seq2[Batch, error] {
+	return func(yield func(Batch, error) bool) {
+		for _, late := range []bool{false, true} {
+			for batch, err := range c.Items.Batches(ensemble, late) {
+				if !yield(batch, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// released returns an ensemble's copies that the file lacks.
+func (c *Command) released(ensemble int) ([]Take, error) {
+	if c.copies == nil || len(c.copies[ensemble]) == 0 {
+		return nil, nil
+	}
+	left := map[string]Take{}
+	for _, t := range c.copies[ensemble] {
+		left[string(t.Key)] = t
+	}
+	for batch, err := range c.batches(ensemble) {
+		if err != nil {
+			return nil, err
+		}
+		for r := codec.NewReader(batch.Items); r.More(); {
+			delete(left, string(ReadItem(&r).Key))
+		}
+	}
+	return slices.Collect(maps.Values(left)), nil
+}
+
+func (c *Command) release(ensemble int) error {
+	released, err := c.released(ensemble)
+	for some := range slices.Chunk(released, deletedPerPage) {
+		var keys []byte
+		for _, t := range some {
+			keys = (&Item{Item: kv.Item{Key: t.Key}}).Append(keys)
+		}
+		if _, err := c.order(Order{Verb: Release, Ensemble: ensemble, Items: keys}); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (c *Command) write(ensemble int, late bool, done int) error {
+	for batch, err := range c.Items.Batches(ensemble, late) {
+		var a Answer
+		if err == nil && batch.From+batch.Count > done {
+			a, err = c.order(c.orderOf(Write, ensemble, batch))
+		}
+		if err != nil {
+			return err
+		} else if a.Conflict != "" {
+			return errors.New(a.Conflict)
+		}
+	}
+	return nil
+}
+
+func (c *Command) orderOf(verb Verb, ensemble int, b Batch) Order {
+	o := Order{Verb: verb, Ensemble: ensemble, From: b.From, Items: b.Items, Pools: b.Pools, Returns: c.Returns}
+	for i := 0; b.Strays && i < len(c.past); i++ {
+		if c.past[i].Source == c.Source {
+			o.Moved = append(o.Moved, c.past[i].Prefix)
+		}
+	}
+	return o
+}

@@ -6,13 +6,16 @@
 
 **The cause.** phpredis 5.3 keeps its connection when `rawCommand`, `eval` or `scan` times out.
 
-**The fix.** A close after the late reply would not help, since the library reads what is in its socket first. So a gateway withholds the reply, and closes, when a client that has not named itself may have given up. It has two signs:
+**The fix.** A close after the late reply would not help, since the library reads what is in its socket first. So a gateway withholds the reply, and closes, when a client that has not named itself may have given up. It has three signs:
 
-- The reply would come 1.9 s or more after the request may have arrived. That counts the time for which the process stood still. Only a gateway that has broken its promise of 1.5 s is so late.
-- More input comes when a lone request has been unanswered for 0.4 s, and that request is safe to repeat. The new input is not run.
+- Input has waited in the socket through a stall of 1.9 s, and nothing else is unanswered. The input is not run.
+- The reply to a lone request that is safe to repeat would come after 1.9 s. Only a gateway that has broken its promise of 1.5 s is so late.
+- More input comes when such a request has been unanswered for 0.4 s. The new input is not run.
 
-**The tests.** `clients.TestEveryLibraryKeepsItsPlaceAfterItsOwnTimeout` and `clients.TestPhpredisKeepsItsPlaceIfItSendsARequestAgainBeforeItsReply`.
+At first we closed in place of any late reply. A review pointed out that redis-rb 4 sends a write again after a close. Our test of that doubled nothing, probably because a gateway refuses all writes for 0.2 s after a pause. That is too thin to rely on. So a close now follows only what is safe to repeat, and spares a client that writes in small letters, as that one does.
 
-**What it costs.** After a stall of 1.9 s, redis-rb 4 at its defaults sends a write again, as after any broken connection. Before, that took a stall of 5 s, which is its own timeout. A nameless client that shares its connection among callers can lose that connection in an outage.
+**The tests.** `clients.TestEveryLibraryKeepsItsPlaceAfterItsOwnTimeout`, `clients.TestPhpredisKeepsItsPlaceIfItSendsARequestAgainBeforeItsReply` and `clients.TestAStallOfAGatewayMakesNoLibraryRunAWriteAgain`.
 
-**What is left.** A gateway sees neither sign if the timeout is under 2 s and the worker sends nothing more until the reply has left, or if the network delays the reply. It cannot know the client's timeout, and the bytes that it receives are the same as those of a client that has read its reply. Only a close after every reply would be safe. So the manual also tells PHP to close after any exception, and `clients.TestKnownF20PhpredisLosesItsPlaceAfterAShortTimeoutUnlessItCloses` shows the rest.
+**What it costs.** A nameless client that shares its connection among callers can lose that connection in an outage.
+
+**What is left.** A gateway sees no sign if the timeout is under 2 s and the worker sends nothing more until the reply has left, or if the network delays the reply. It cannot know the client's timeout, and the bytes that it receives are the same as those of a client that has read its reply. Only a close after every reply would be safe. We also leave the connection open if the stall comes while a pipeline or a script without a name is under way. So the manual also tells PHP to close after any exception, and `clients.TestKnownF20PhpredisLosesItsPlaceAfterAShortTimeoutUnlessItCloses` shows the rest.

@@ -170,6 +170,44 @@ func TestEveryLibraryKeepsItsPlaceAfterItsOwnTimeout(t *testing.T) {
 	}
 }
 
+// The gateway has sent the writes on when it freezes. None of these libraries gives up so soon by itself.
+func TestAStallOfAGatewayMakesNoLibraryRunAWriteAgain(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1, Lease: 2 * time.Second})
+	gateway, node := devtest.Gateway(t, cluster), cluster.Nodes()[0]
+	ctx, other := devtest.Context(t), dialRaw(t, gateway.Addr)
+	other.do(t, "HELLO", "2")
+	steps := map[string]func(){}
+	for _, library := range buyerLibraries {
+		if library.name != "redis-py 4" && library.name != "redis-rb" {
+			continue
+		}
+		for _, step := range [][]string{{"count", ""}, {"series", ""}, {"send", "APPEND,"}} {
+			key, send := strings.ReplaceAll(library.name+step[0], " ", "-"), library.start(t, gateway.Addr, "plain")
+			_, err := send(ctx, "open", "-")
+			devtest.Must(t, err)
+			keepsItsPlace(t, send, "connecting")
+			steps[key] = func() { _, _ = send(ctx, step[0], "-", step[1]+key+map[string]string{"send": ",0"}[step[0]]) }
+		}
+	}
+	var running sync.WaitGroup
+	node.Freeze()
+	for _, step := range steps {
+		running.Go(step)
+	}
+	time.Sleep(100 * time.Millisecond)
+	gateway.Freeze()
+	node.Thaw()
+	time.Sleep(3 * time.Second)
+	gateway.Thaw()
+	running.Wait()
+	for key := range steps {
+		if value := other.do(t, "GET", key)[0]; value == `$"8484"` || value == `$"00"` || strings.Count(value, ",1,") > 1 {
+			t.Errorf("%s is %s", key, value)
+		}
+	}
+}
+
 // holdInTurn asks by the manual's pattern for a free seat, and then for one that is taken.
 func holdInTurn(t *testing.T, send sender, prefix string) {
 	for i, want := range []string{"[1 ", "[0 1]"} {

@@ -11,8 +11,8 @@ import (
 
 // phpredis misreads some replies, and may then take each later one for the next command's. But it throws when its connection
 // closes, and connects again. So a gateway closes the connection where a client that may be phpredis would lose its place.
-// Other libraries are as silent as it is, and may then send again what they have not heard of. So a close that the gateway
-// could avoid comes only while the client waits for a single request, which is safe to repeat or has had its answer.
+// Other libraries are as silent as it is, and may then send again what they have not heard of. So the close comes only if
+// nothing that is unanswered has run, or if that is a single request which is safe to repeat.
 
 const (
 	// lateAfter is when a client's own timeout may have come. That is past the time that a gateway promises, so only one that has stalled is so late.
@@ -27,11 +27,11 @@ const (
 
 const loneMulti = "*1\r\n$5\r\nMULTI\r\n"
 
-// awaited is the request for whose reply a client that may be phpredis is waiting. It is the first, if there are several.
+// awaited is the lone request for whose reply a client that may be phpredis is waiting, or zero.
 type awaited struct {
-	// since is when it may have been sent. It is zero if there is none, or if it may rightly take any time.
+	// since is when it may have been sent.
 	since time.Time
-	// The rest is set only if it is alone on its connection.
+	// repeatable is set if the connection may be closed when the client may have given up.
 	repeatable bool
 	misread    misreading
 }
@@ -47,45 +47,54 @@ const (
 	waitsForMore
 )
 
-// noteRequests is told of the first requests of each input of a silent client. It reports whether they may run.
+// noteRequests is told of the first request of each input of a silent client. It reports whether the input may run.
 func (c *conn) noteRequests(first *parsed, alone bool) bool {
-	r, now := &c.replies, time.Now()
-	next := c.awaiting(first, alone, now)
-	r.mu.Lock()
-	last := r.awaited
-	if r.inputs++; r.first == nil && r.ready == nil {
-		r.awaited = next
-	} else {
-		r.awaited = awaited{since: last.since}
-	}
-	r.mu.Unlock()
-	if last.repeatable && !r.writing.Load() && now.Sub(last.since) > impatientAfter {
-		c.closeForPhpredis("it has sent more, long after a request that is still unanswered")
-		return false
-	}
-	return true
-}
-
-func (c *conn) awaiting(p *parsed, alone bool, now time.Time) (a awaited) {
-	spec := p.call.Spec
-	if inline := c.input[0] != '*'; inline || spec == nil || c.signs.listedCommands || len(c.subscriptions) > 0 {
-		return a
-	}
-	switch spec.Name {
-	case "hello", "auth", "client", "cas.wait", "xreadgroup", "flushall", "flushdb":
-		return a
-	}
-	stalled := c.server.Gateway.Stalled(now)
-	if socket, isTCP := tcp.Underlying(c.socket).(*net.TCPConn); stalled > 0 && alone && isTCP {
-		if age, known := tcp.Silence(socket); known {
-			stalled = min(stalled, age) // It may have been sent after the stall.
+	r, now, spec := &c.replies, time.Now(), first.call.Spec
+	var next awaited
+	var stalled time.Duration
+	if inline := c.input[0] != '*'; !inline && spec != nil && !c.signs.listedCommands && len(c.subscriptions) == 0 {
+		isOwn := spec.NamesItself() || strings.Contains(spec.Name, ".")
+		if c.signs.smallLetters = c.signs.smallLetters || !isOwn && first.args[0][0] >= 'a'; !c.signs.smallLetters && spec.Name != "hello" {
+			stalled = c.stalled(now, alone)
+		}
+		if alone {
+			next = c.awaiting(first, now.Add(-stalled))
 		}
 	}
-	if a.since = now.Add(-stalled); !alone {
-		return a
+	r.mu.Lock()
+	last, idle := r.awaited, r.first == nil && r.ready == nil
+	if r.inputs++; !idle {
+		next = awaited{}
 	}
-	a.repeatable = spec.Keys.First > 0 && !spec.Writes || spec.NamesItself() || strings.HasPrefix(spec.Name, "cas.")
-	switch word := string(p.args[0]); { // phpredis writes these in capitals. redis-rb does not, and sends even a pipeline in pieces.
+	r.awaited = next
+	r.mu.Unlock()
+	switch {
+	case idle && stalled > lateAfter:
+		c.closeForPhpredis("its request has waited through a stall")
+	case last.repeatable && !r.writing.Load() && now.Sub(last.since) > impatientAfter:
+		c.closeForPhpredis("it has sent more, long after a request that is still unanswered")
+	default:
+		return true
+	}
+	return false
+}
+
+// stalled returns for how long the input may have waited in the socket.
+func (c *conn) stalled(now time.Time, oneRequest bool) time.Duration {
+	stalled := c.server.Gateway.Stalled(now)
+	if socket, isTCP := tcp.Underlying(c.socket).(*net.TCPConn); stalled > 0 && oneRequest && isTCP {
+		if age, known := tcp.Silence(socket); known {
+			return min(stalled, age) // It may have been sent after the stall.
+		}
+	}
+	return stalled
+}
+
+func (c *conn) awaiting(p *parsed, since time.Time) awaited {
+	spec, a := p.call.Spec, awaited{since: since}
+	a.repeatable = !c.signs.smallLetters && spec.Name != "cas.wait" && // That may rightly take any time.
+		(spec.Keys.First > 0 && !spec.Writes || spec.Name == "scan" || spec.NamesItself() || strings.HasPrefix(spec.Name, "cas."))
+	switch word := string(p.args[0]); {
 	case word == "EXEC" && c.inMulti() && c.multi.stepwise:
 		a.misread = waitsForMore
 	case (word == "MGET" || word == "SCAN") && !c.inMulti():
@@ -106,7 +115,7 @@ func (r *replies) vet(a awaited, inputs int, out *wire.Output) bool {
 		failure = out.FirstError()
 	}
 	switch {
-	case time.Since(a.since) > lateAfter:
+	case a.repeatable && time.Since(a.since) > lateAfter:
 		c.closeForPhpredis("its reply is late")
 		return false
 	case failure == "":

@@ -21,6 +21,9 @@ type librarySigns struct {
 	library string
 	// sentReadOnly is set by READONLY, and listedCommands by COMMAND, with which redis-cli opens at a terminal.
 	sentReadOnly, listedCommands bool
+	// smallLetters is set once one of Redis's commands has been written so, as redis-rb and ioredis do and phpredis does not.
+	// redis-rb sends a pipeline in pieces, of which any may seem alone, and sends it all again after a close.
+	smallLetters bool
 }
 
 // silent reports whether the client has not said what it is. Then it may be phpredis.

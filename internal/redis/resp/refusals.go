@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/brightgate/tutti/internal/network/auth"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/script"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -62,7 +63,7 @@ func (a audience) word(err *wire.Error) *wire.Error {
 	case misleads && a != ownClient:
 		return &wire.Error{Code: wire.Custom, Text: wire.NotApplied + " " + err.Text}
 	case err.Code != wire.Err:
-	case a == silentClient && !command.IsRedisError(err), a == silentScript && (script.IsFailure(err) || err.Text == errLongReply.Text):
+	case a == silentClient && !command.IsRedisError(err), a == silentScript && (script.IsFailure(err) || err.Text == errLongReply.Text || err.Text == failures[kv.TooLarge].Text):
 		return &wire.Error{Code: wire.Custom, Text: wire.Refused + " " + err.Text}
 	}
 	return err

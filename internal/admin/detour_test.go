@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -47,5 +48,25 @@ func TestStatusSaysThatAMissedNodeRunsOnAnotherDirectory(t *testing.T) {
 	}
 	if both, dead := s.Unavailable[0].Remedy, s.Unavailable[1].Remedy; !strings.Contains(both, "running in place of n2, but") || dead != "" {
 		t.Errorf("the remedies are %q and %q", both, dead)
+	}
+}
+
+// The link between the first two nodes is broken, and only the third sees every leader.
+func TestStatusAsksANodeThatBothSidesReach(t *testing.T) {
+	var says [3]*map[string]any
+	var at [3]address.Address
+	for i := range at {
+		at[i] = fakeNode(t, &says[i])
+	}
+	for i, serving := range []int{2, 2, 3} {
+		var nodes []*NodeStatus
+		for j := range at {
+			nodes = append(nodes, &NodeStatus{ID: fmt.Sprint(j), Addr: at[j], Up: i+j != 1})
+		}
+		says[i] = &map[string]any{"member": true, "cluster_versions": compat.Release, "cluster": "1", "id": fmt.Sprint(i),
+			"nodes": nodes, "available": serving == 3, "ensembles": map[string]int{"serving": serving}}
+	}
+	if s, err := clientOf(t, at[0]).Status(t.Context(), false); err != nil || !s.Available {
+		t.Errorf("status gives %+v, %v", s, err)
 	}
 }

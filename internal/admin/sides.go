@@ -145,17 +145,20 @@ func (c *Client) bestSide(ctx context.Context, first *Status, details bool) *Sta
 		}
 	}
 	answering := c.callRoll(ctx, first.Cluster, silent)
-	seen, running := map[string]bool{}, []string{}
+	// seen counts the sides from which each node answers.
+	seen, running := map[string]int{}, []string{}
 	note := func(s *Status) {
 		for _, n := range s.Nodes {
-			seen[n.ID] = seen[n.ID] || n.Up
+			if n.Up {
+				seen[n.ID]++
+			}
 			if (n.Up || n.CutOff) && !slices.Contains(running, n.ID) {
 				running = append(running, n.ID)
 			}
 		}
 	}
 	note(first)
-	answering = slices.DeleteFunc(answering, func(n answerer) bool { return seen[n.id] })
+	answering = slices.DeleteFunc(answering, func(n answerer) bool { return seen[n.id] > 0 })
 	if len(answering) == 0 {
 		return first
 	}
@@ -177,14 +180,20 @@ func (c *Client) bestSide(ctx context.Context, first *Status, details bool) *Sta
 		return s
 	}
 	best, bestAt, sides := first, c.addrs[0], 1
+	try := func(at address.Address) {
+		if s := ask(at); s != nil && s.betterThan(best) {
+			best, bestAt = s, at
+		}
+	}
 	for _, n := range answering {
-		if seen[n.id] || sides == maxSides || best.Available {
-			continue
+		if seen[n.id] == 0 && sides < maxSides && !best.Available {
+			sides++
+			try(n.at)
 		}
-		sides++
-		if s := ask(n.at); s != nil && s.betterThan(best) {
-			best, bestAt = s, n.at
-		}
+	}
+	// Sides overlap if only some links are broken. A node that several of them reach may be the only one to see every leader.
+	if between := slices.IndexFunc(first.Nodes, func(n *NodeStatus) bool { return seen[n.ID] > 1 }); between >= 0 && !best.Available {
+		try(first.Nodes[between].Addr)
 	}
 	// The first node gave its advice without knowing who is running.
 	if best == first {

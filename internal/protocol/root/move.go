@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// DefaultMaxMoves is how many ensembles may be changing their views at once, unless the
-	// cluster's record says otherwise.
+	// DefaultMaxMoves is how many ensembles may be changing their views at once, unless a
+	// rebalance says otherwise.
 	DefaultMaxMoves = 512
 	// maxIncoming is how many ensembles one node may be copying at once.
 	maxIncoming = 32
@@ -136,14 +136,19 @@ func (r *Root) move(d *draft, committed *meta.State, learned map[quorum.Ensemble
 
 // beginSteps begins steps in ensembles that are waiting, and reports whether the pace held
 // any back. Those that are short of a live peer go first, and are not paced.
+// Nor does a rebalance's throttle keep a dead peer from being replaced.
 func (r *Root) beginSteps(m *mover, waiting []*meta.Ensemble) (paced bool) {
 	var routine []*meta.Ensemble
-	remaining := 1
+	remaining, withheld := 1, max(DefaultMaxMoves-cmp.Or(m.Cluster.MaxMoves, DefaultMaxMoves), 0)
+	replacesDead := func(e *meta.Ensemble) bool {
+		going := e.View.Old.Without(e.Target...)
+		return m.live(going) < len(going)
+	}
 	for _, e := range waiting {
 		if e.ID != quorum.Root && m.live(e.View.Old) == len(e.View.Old) {
 			routine = append(routine, e)
 			remaining += len(e.Target.Without(e.View.Old...))
-		} else if m.room > 0 || e.ID == quorum.Root {
+		} else if m.room > 0 || e.ID == quorum.Root || m.room+withheld > 0 && replacesDead(e) {
 			m.begin(e)
 		}
 	}

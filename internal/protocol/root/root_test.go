@@ -96,6 +96,28 @@ func TestThrottles(t *testing.T) {
 	}
 }
 
+func TestAThrottleSlowsOnlyItsOwnRebalance(t *testing.T) {
+	for what, begin := range map[string]func(*model){
+		"a later drain":  func(m *model) { m.must(Drain(name(0))) },
+		"a later choice": func(m *model) { m.must(SetZoning(new(meta.Quotas("0=3,1=2")), nil)) },
+		"a loss beside it": func(m *model) {
+			m.join(9, 10)
+			m.must(Rebalance(1))
+			m.lose(0)
+		},
+	} {
+		m, most := settledModel(t, 9, 3, 360), 0
+		m.must(Rebalance(1))
+		m.settle()
+		for begin(m); !m.done(); m.step() {
+			most = max(most, Plan(m.s).Joint)
+		}
+		if most < 10 {
+			t.Errorf("%s moves %d ensembles at once", what, most)
+		}
+	}
+}
+
 func TestAbortsWhenTheIncomingPeerDies(t *testing.T) {
 	m := settledModel(t, 5, 1, 64)
 	m.join(5, 7)

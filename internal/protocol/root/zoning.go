@@ -29,6 +29,9 @@ func SetZoning(peersIn *meta.Quotas, leadersIn *string) Command {
 		if s.Ensemble(0) == nil || anyFounding(s) {
 			return nil, errFounding
 		}
+		if throttleHasLapsed(s) {
+			c.MaxMoves = 0
+		}
 		d := &draft{State: s}
 		d.put(c)
 		lists := append(destinations(s), destination(s.Ensemble(quorum.Root)))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
+	"github.com/brightgate/tutti/lab/fault"
 )
 
 // unmount starts nodes that are not running on empty directories, and returns a function that
@@ -87,14 +88,15 @@ func TestNodesWhoseEmptyDirectoriesHadJoinedAreToldWhatToDo(t *testing.T) {
 	t.Parallel()
 	for _, moved := range []string{"none", "some", "all"} {
 		t.Run(moved+" moved", func(t *testing.T) {
-			f := start(t, 5, 16)
+			// Each node copies 32 ensembles at once, so slow disks take these in several rounds.
+			f := start(t, 5, map[string]int{"none": 16, "some": 128, "all": 16}[moved])
 			f.play(func() {
 				late := f.Nodes()[:2]
 				originals := f.status().Nodes
-				if moved == "some" {
-					f.tutti("rebalance", "--max-moves", "1")
-				}
 				devcluster.Kill(late...)
+				if moved == "some" {
+					f.afflict(late, func(_ *node, s *fault.State) { s.SyncDelay = slowSync / 4 })
+				}
 				if moved == "none" {
 					f.cutOff(late...)
 				}
@@ -106,7 +108,7 @@ func TestNodesWhoseEmptyDirectoriesHadJoinedAreToldWhatToDo(t *testing.T) {
 					if len(joined) < len(late) {
 						return errors.New("the empty directories have not joined")
 					}
-					if moved == "some" && joined[0].Peers+joined[1].Peers < 4 {
+					if moved == "some" && joined[0].Peers+joined[1].Peers <= 2*32 {
 						return errors.New("too few peers have moved")
 					}
 					return nil

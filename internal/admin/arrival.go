@@ -40,10 +40,17 @@ const (
 
 // Arrival says whether a node is arriving. The zero value is that of a node that has just started.
 type Arrival struct {
+	// Expired, unless nil, reports whether the node's certificate has. Nobody can dial it then, so it is like one that is arriving.
+	Expired func() bool
 	// settled implies over, and that the node has been in step in each of its ensembles.
 	over, settled atomic.Bool
 	why           atomic.Pointer[error]
 }
+
+// Undialable reports whether the node is arriving, or its certificate has expired.
+func (a *Arrival) Undialable() bool { return a.Pending() || a.hasExpired() }
+
+func (a *Arrival) hasExpired() bool { return a.Expired != nil && a.Expired() }
 
 // Pending reports whether the node is arriving. Once false, it stays so.
 func (a *Arrival) Pending() bool { return !a.over.Load() }
@@ -56,6 +63,9 @@ func (a *Arrival) End() {
 
 // reason says what the node is waiting for, if anything.
 func (a *Arrival) reason() string {
+	if a.hasExpired() {
+		return "its certificate has expired, so renew it with tutti certs"
+	}
 	if a.settled.Load() {
 		return ""
 	}

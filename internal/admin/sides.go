@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"maps"
 	"net/http"
@@ -55,13 +56,30 @@ func runningIn(r *http.Request) (running quorum.List) {
 // partitioned, it is that of the side that serves most, of those that this machine can reach.
 func (c *Client) Status(ctx context.Context, details bool) (*Status, error) {
 	status, err := c.oneSide(ctx, details)
-	if err != nil || status.Available {
+	if err != nil {
 		return status, err
 	}
-	status = c.bestSide(ctx, status, details)
-	c.noteOtherDirectories(ctx, status)
-	c.noteOldReleases(ctx, status)
+	if !status.Available {
+		status = c.bestSide(ctx, status, details)
+		c.noteOtherDirectories(ctx, status)
+		c.noteOldReleases(ctx, status)
+	}
+	c.noteRefusedCertificates(ctx, status)
 	return status, nil
+}
+
+// noteRefusedCertificates says so of each node that is running, and does not answer for that reason.
+func (c *Client) noteRefusedCertificates(ctx context.Context, s *Status) {
+	ctx, cancel := context.WithTimeout(ctx, downReportTimeout)
+	defer cancel()
+	sideBySide(s.Nodes, gatherFanOut, func(_ int, n *NodeStatus) {
+		if !n.CutOff || c.credentials.TLS == nil {
+			return
+		}
+		if refusal, is := errors.AsType[*tls.CertificateVerificationError](c.caller.Call(ctx, n.Addr.HTTP(), healthPath, nil, nil)); is {
+			n.Warnings = append(n.Warnings, "CERTIFICATE REFUSED, so renew it with tutti certs: "+refusal.Err.Error())
+		}
+	})
 }
 
 // noteOldReleases corrects the advice to check the network, if a node that is missed runs a release to which the others do not speak.

@@ -157,6 +157,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	SizeHeap()
 	s := &server{Config: cfg, born: time.Now(), runID: randomID(), wake: make(chan struct{}, 1), waiters: map[address.Address]time.Time{}}
 	s.Credentials.FleetTime, s.Credentials.Meta = s.fleetTime, s.metadata
+	s.arrival.Expired = s.Credentials.HasEnded
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer s.fail(nil)
 	go s.Credentials.Follow(s.ctx, cfg.Advertise.Host, cfg.Log)
@@ -302,7 +303,7 @@ func (s *server) start(given meta.Delta) error {
 	n, err := node.Start(node.Config{
 		Founder: s.claimedFor != 0 && s.claimedFor == s.dir.Claim.Cluster,
 		Self:    s.self.ID, Store: s.store, Genesis: given, TLS: s.Credentials.PeerTLS(), Log: s.Log,
-		MemoryLimit: s.MemoryLimit, Faults: s.Faults, Token: s.token, Logbook: s.logbook, Gate: s.newGate(), Migrate: s.migration(), Arriving: s.arrival.Pending,
+		MemoryLimit: s.MemoryLimit, Faults: s.Faults, Token: s.token, Logbook: s.logbook, Gate: s.newGate(), Migrate: s.migration(), Arriving: s.arrival.Undialable,
 	})
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/wait"
@@ -35,6 +36,7 @@ type Node struct {
 	passwords    *Watched[rolePasswords]
 	logins       *logins
 	peers        *peerConns
+	ended        *atomic.Bool
 }
 
 // LoadNode reads the credentials in dir. A role's password that has no file there comes from
@@ -57,7 +59,7 @@ func LoadNode(dir string) (n Node, err error) {
 	if n.certificates, err = watchCertificates(dir); err != nil {
 		return Node{}, err
 	}
-	n.peers = new(peerConns)
+	n.peers, n.ended = new(peerConns), new(atomic.Bool)
 	n.logins = &logins{builtIn: grants{}, named: grants{}}
 	n.logins.builtIn.keepTo(n.passwords.Get().passwords)
 	return n, nil
@@ -88,8 +90,16 @@ func (n Node) Follow(ctx context.Context, host string, log *slog.Logger) {
 	})
 	for wait.For(ctx, lookEvery) {
 		n.RefreshUsers()
+		now, known := n.fleetTime()
+		ended := known && !now.Before(n.Expiry())
+		if was := n.ended.Swap(ended); ended && !was {
+			log.Error("the node's certificate has ended, so clients refuse it, and it leads only where nobody else will: renew it with `tutti certs`", "ended", n.Expiry())
+		}
 	}
 }
+
+// HasEnded reports whether Follow has found the node past its Expiry, by the fleet's time. It takes no lock.
+func (n Node) HasEnded() bool { return n.HasTLS() && n.ended.Load() }
 
 func (n Node) fleetTime() (now time.Time, known bool) {
 	if n.FleetTime == nil {

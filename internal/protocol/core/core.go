@@ -78,7 +78,7 @@ type Config struct {
 	MemoryLimit int64
 	// BacklogBytes, unless zero, takes the place of maxBacklogBytes for a small disk.
 	BacklogBytes int
-	// Arriving, unless nil, reports whether the node has yet to be dialled or to catch up. It then leads only where nobody else will.
+	// Arriving, unless nil, reports whether the node cannot be dialled, or has yet to catch up. It then leads only where nobody else will.
 	Arriving func() bool
 	// GossipMode is gossip.Config.Mode.
 	GossipMode func() gossip.Mode

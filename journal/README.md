@@ -39,6 +39,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [f04](f04-an-export-forgets-later-sales.md), [f10](f10-an-export-of-half-a-pool.md), [f11](f11-a-pool-with-an-old-capacity.md), [f12](f12-an-import-overfills-a-pool.md), [f13](f13-another-shows-refunded-claim.md) | exports that forgot later sales, and pools that shows share |
 | [f14](f14-a-total-row.md), [f15](f15-a-joined-csv-file.md) | CSV files with a stray row, or joined from two |
 | [f121](f121-status-across-a-broken-link.md), [f122](f122-an-old-throttle.md) | `status` when sides overlap; a throttle that outlasted its rebalance |
+| [F115](f115-an-ended-certificate-went-on-leading.md) | a node whose certificate had ended went on leading |
 
 | Release 0.5.0 | |
 |---|---|

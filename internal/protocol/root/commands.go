@@ -186,6 +186,11 @@ func retire(name string, state meta.NodeState) Command {
 				return nil, fmt.Errorf("%s stays, because %w", name, err)
 			}
 		}
+		if throttleHasLapsed(s) {
+			c := clone(s.Cluster)
+			c.MaxMoves = 0
+			return []meta.Record{changed, c}, nil
+		}
 		return []meta.Record{changed}, nil
 	})
 }
@@ -278,6 +283,12 @@ func rebalance(s *meta.State) ([]meta.Record, error) {
 		records = evenLeaders(s)
 	}
 	return append(records, await(s, f.Owed(lists))...), nil
+}
+
+// throttleHasLapsed reports whether MaxMoves is left from a rebalance that has ended. The next command that moves peers clears it.
+// The root never changes a setting by itself, since whoever follows a rebalance would take that for another operator's order.
+func throttleHasLapsed(s *meta.State) bool {
+	return s.Cluster.MaxMoves != 0 && !anyMoving(s) && len(awaited(s)) == 0
 }
 
 func anyMoving(s *meta.State) bool {

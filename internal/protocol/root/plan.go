@@ -135,20 +135,9 @@ func (r *Root) plan(d *draft) {
 		lists = f.Repair(lists)
 	}
 	fix.keepFoundingListsWhole(r.now, lists)
-	records := retarget(d.State, rootList, lists)
-	if len(records) > 0 && throttleHasLapsed(d.State) {
-		c := clone(d.Cluster)
-		c.MaxMoves, records = 0, append(records, c)
-	}
-	d.put(records...)
+	d.put(retarget(d.State, rootList, lists)...)
 	d.put(resettled(d.State, returned)...)
 	r.mustEven = r.mustEven || fix.leaderLeaving
-}
-
-// throttleHasLapsed reports whether MaxMoves is left from a rebalance that has ended. It is cleared only when other moves
-// begin, since whoever follows a rebalance takes a change of the settings for another operator's order.
-func throttleHasLapsed(s *meta.State) bool {
-	return s.Cluster.MaxMoves != 0 && !anyMoving(s) && len(awaited(s)) == 0
 }
 
 // shortenSalvaged takes the lists that have kept every copy after a loss back to the usual length.

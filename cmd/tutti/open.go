@@ -15,7 +15,7 @@ func openCommand() *cobra.Command {
 		Long: `Let clients use a restored cluster, or slots whose data was given up.
 
 Sales may be missing from those, so they refuse reads and writes until this has been run.
-First put back what was sold, through "tutti gateway --replay". There is no way to close them again.
+First send every lost change again, through "tutti gateway --replay". There is no way to close them again.
 
 With --prefix, this instead opens a prefix into which an export has been imported. Put back first
 what was sold after that export's instant, in the same way.

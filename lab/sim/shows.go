@@ -86,7 +86,7 @@ func (w *world) newShow(prefix string) *show {
 }
 
 // Batches cuts the items up differently in each run.
-func (s *show) Batches(ensemble int, late bool) iter.Seq2[jobs.Batch, error] {
+func (s *show) Batches(ensemble int) iter.Seq2[jobs.Batch, error] {
 	return func(yield func(jobs.Batch, error) bool) {
 		from := 0
 		for items := range slices.Chunk(s.items[ensemble], pick(s.w.rand, 2, 3, 100)) {
@@ -94,7 +94,7 @@ func (s *show) Batches(ensemble int, late bool) iter.Seq2[jobs.Batch, error] {
 			for _, item := range items {
 				b.Items = item.Append(b.Items)
 			}
-			if from += len(items); late || !yield(b, nil) {
+			if from += len(items); !yield(b, nil) {
 				return
 			}
 		}

@@ -57,21 +57,19 @@ type Show struct {
 const (
 	earlyItems = iota
 	durations
-	outsidePools
 	pileCount
 )
 
 type pile struct {
 	spooled []extent
 	open    bulk.Batch
-	items   int
 }
 
 // An extent is a batch in the spool.
 type extent struct {
 	at           int64
 	bytes, count int32
-	strays       bool
+	strays, late bool
 }
 
 // ReadShow reads an export or a CSV file. The prefix, unless it is nil, is the one that the operator expects.
@@ -142,12 +140,12 @@ func (s *Show) add(item *bulk.Item, strays bool) {
 	if item.Timer.IsDuration() {
 		p = &piles[durations]
 	} else if item.Form == table.PoolForm && strays {
-		p, s.outsidePools[string(item.Key)] = &piles[outsidePools], slices.Clone(s.scratch)
+		s.outsidePools[string(item.Key)] = slices.Clone(s.scratch)
 	}
 	e := table.Entry{Key: item.Key, Value: item.Value, Version: 1, Expiry: item.Timer}
 	s.Needs += e.Needs() + int64(e.HoldAllowance()+len(item.Pool)+item.Reserve)
 	s.pending -= len(p.open.Items)
-	p.open = bulk.Batch{Items: item.Append(p.open.Items), Count: p.open.Count + 1, Strays: p.open.Strays || strays}
+	p.open = bulk.Batch{Items: item.Append(p.open.Items), Count: p.open.Count + 1, Late: item.Timer.IsDuration(), Strays: p.open.Strays || strays}
 	s.Keys, s.pending = s.Keys+1, s.pending+len(p.open.Items)
 	if p.open.Count == itemsPerBatch || len(p.open.Items) >= bytesPerBatch {
 		s.spoolBatch(p)
@@ -159,8 +157,8 @@ func (s *Show) add(item *bulk.Item, strays bool) {
 func (s *Show) spoolBatch(p *pile) {
 	if b := p.open; b.Count > 0 {
 		_, _ = s.out.Write(b.Items) // Flush returns the first error.
-		p.spooled = append(p.spooled, extent{s.size, int32(len(b.Items)), int32(b.Count), b.Strays})
-		s.size, s.pending, p.items, p.open = s.size+int64(len(b.Items)), s.pending-len(b.Items), p.items+b.Count, bulk.Batch{}
+		p.spooled = append(p.spooled, extent{s.size, int32(len(b.Items)), int32(b.Count), b.Strays, b.Late})
+		s.size, s.pending, p.open = s.size+int64(len(b.Items)), s.pending-len(b.Items), bulk.Batch{}
 	}
 }
 
@@ -173,15 +171,11 @@ func (s *Show) spoolAll() {
 }
 
 // Batches implements bulk.File.
-func (s *Show) Batches(ensemble int, late bool) iter.Seq2[bulk.Batch, error] {
+func (s *Show) Batches(ensemble int) iter.Seq2[bulk.Batch, error] {
 	return func(yield func(bulk.Batch, error) bool) {
-		piles := &s.piles[ensemble]
-		extents, from := piles[earlyItems].spooled, 0
-		if late {
-			extents, from = slices.Concat(piles[durations].spooled, piles[outsidePools].spooled), piles[earlyItems].items
-		}
-		for _, e := range extents {
-			b := bulk.Batch{From: from, Count: int(e.count), Items: make([]byte, e.bytes), Strays: e.strays}
+		piles, from := &s.piles[ensemble], 0
+		for _, e := range slices.Concat(piles[earlyItems].spooled, piles[durations].spooled) {
+			b := bulk.Batch{From: from, Count: int(e.count), Items: make([]byte, e.bytes), Late: e.late, Strays: e.strays}
 			_, err := s.spool.ReadAt(b.Items, e.at)
 			if err == nil && b.Strays {
 				b.Pools = s.outsidePoolsOf(b.Items)
@@ -209,15 +203,13 @@ func (s *Show) finish() error {
 	var first *lineError
 	for ensemble := range s.piles {
 		seen := newSightings()
-		for _, late := range []bool{false, true} {
-			for batch, err := range s.Batches(ensemble, late) {
-				if err != nil {
-					return spoolError(err)
-				}
-				for r := codec.NewReader(batch.Items); r.More(); {
-					item := bulk.ReadItem(&r)
-					seen.note(&item)
-				}
+		for batch, err := range s.Batches(ensemble) {
+			if err != nil {
+				return spoolError(err)
+			}
+			for r := codec.NewReader(batch.Items); r.More(); {
+				item := bulk.ReadItem(&r)
+				seen.note(&item)
 			}
 		}
 		first = earlier(first, seen.firstError())

@@ -19,8 +19,8 @@ func described(t *testing.T, file string, prefix *string) string {
 	}
 	defer s.Close()
 	var all []string
-	for i := range 2 * ensembles {
-		for batch, err := range s.Batches(i/2, i%2 == 1) {
+	for i := range ensembles {
+		for batch, err := range s.Batches(i) {
 			for r := codec.NewReader(batch.Items); err == nil && r.More(); {
 				item := bulk.ReadItem(&r)
 				all = append(all, fmt.Sprintf("%s=%s", item.Key, item.Value))
@@ -101,7 +101,7 @@ func TestACSVFilesKeysAreGuarded(t *testing.T) {
 	}
 	defer s.Close()
 	var item bulk.Item
-	for batch := range s.Batches(0, false) {
+	for batch := range s.Batches(0) {
 		r := codec.NewReader(batch.Items)
 		item = bulk.ReadItem(&r)
 	}

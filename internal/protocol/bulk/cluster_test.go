@@ -126,9 +126,9 @@ func (c *cluster) has(key string) bool {
 // A file has each item in a batch of its own.
 type file []Item
 
-func (f file) Batches(ensemble int, late bool) iter.Seq2[Batch, error] {
+func (f file) Batches(ensemble int) iter.Seq2[Batch, error] {
 	return func(yield func(Batch, error) bool) {
-		for from, item := range slices.DeleteFunc(slices.Clone(f), func(item Item) bool { return late || ensembleOf(string(item.Key)) != ensemble }) {
+		for from, item := range slices.DeleteFunc(slices.Clone(f), func(item Item) bool { return ensembleOf(string(item.Key)) != ensemble }) {
 			b := Batch{From: from, Count: 1, Items: item.Append(nil), Strays: item.Form != 0}
 			if at := slices.IndexFunc(f, func(p Item) bool { return p.Form == table.PoolForm && string(p.Key) == string(item.PoolKey()) }); at >= 0 {
 				b.Pools = f[at].Append(nil)

@@ -13,9 +13,8 @@ import (
 
 // File is what an import writes.
 type File interface {
-	// Batches yields an ensemble's early items, or else its late ones, in the same order in every run. The late ones are those
-	// with durations, which so lose the least time, and then the pools outside the prefix.
-	Batches(ensemble int, late bool) iter.Seq2[Batch, error]
+	// Batches yields an ensemble's items, in the same order in every run.
+	Batches(ensemble int) iter.Seq2[Batch, error]
 }
 
 // A Batch is the items of one write.
@@ -23,6 +22,8 @@ type Batch struct {
 	// From counts the ensemble's earlier items.
 	From, Count int
 	Items       []byte
+	// Late is set if they have durations. Such batches come last, so that they lose the least time.
+	Late bool
 	// Strays is set if any of them, or its pool, lies outside the prefix. Pools has the items of such pools, if the file has any.
 	Strays bool
 	Pools  []byte
@@ -107,7 +108,7 @@ func (c *Command) compare(ensemble int, isEmpty bool, found *comparison) error {
 	for _, t := range released {
 		taken[string(t.Pool)] -= t.Amount
 	}
-	for batch, err := range c.batches(ensemble) {
+	for batch, err := range c.Items.Batches(ensemble) {
 		var a Answer
 		if err == nil && (batch.Strays || !isEmpty) {
 			a, err = c.order(c.orderOf(Compare, ensemble, batch))
@@ -134,18 +135,6 @@ func (c *Command) compare(ensemble int, isEmpty bool, found *comparison) error {
 	return nil
 }
 
-func (c *Command) batches(ensemble int) iter.Seq2[Batch, error] {
-	return func(yield func(Batch, error) bool) {
-		for _, late := range []bool{false, true} {
-			for batch, err := range c.Items.Batches(ensemble, late) {
-				if !yield(batch, err) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // released returns an ensemble's copies that the file lacks.
 func (c *Command) released(ensemble int) ([]Take, error) {
 	if c.copies == nil || len(c.copies[ensemble]) == 0 {
@@ -155,7 +144,7 @@ func (c *Command) released(ensemble int) ([]Take, error) {
 	for _, t := range c.copies[ensemble] {
 		left[string(t.Key)] = t
 	}
-	for batch, err := range c.batches(ensemble) {
+	for batch, err := range c.Items.Batches(ensemble) {
 		if err != nil {
 			return nil, err
 		}
@@ -181,9 +170,9 @@ func (c *Command) release(ensemble int) error {
 }
 
 func (c *Command) write(ensemble int, late bool, done int) error {
-	for batch, err := range c.Items.Batches(ensemble, late) {
+	for batch, err := range c.Items.Batches(ensemble) {
 		var a Answer
-		if err == nil && batch.From+batch.Count > done {
+		if err == nil && batch.Late == late && batch.From+batch.Count > done {
 			a, err = c.order(c.orderOf(Write, ensemble, batch))
 		}
 		if err != nil {

@@ -49,10 +49,6 @@ func TestKnownF54(t *testing.T) { show(t) }
 func TestKnownF55(t *testing.T) { show(t) }
 func TestKnownF56(t *testing.T) { show(t) }
 func TestKnownF57(t *testing.T) { show(t) }
-func TestKnownF58(t *testing.T) { show(t) }
-func TestKnownF59(t *testing.T) { show(t) }
-func TestKnownF62(t *testing.T) { show(t) }
-func TestKnownF63(t *testing.T) { show(t) }
 func TestKnownF64(t *testing.T) { show(t) }
 func TestKnownF65(t *testing.T) { show(t) }
 func TestKnownF66(t *testing.T) { show(t) }

@@ -46,8 +46,8 @@ type Line struct {
 	Guarded bool  `json:"guarded,omitzero"`
 	Reserve int   `json:"reserve,omitzero"`
 	// Left is the microseconds that a duration had to go, and Expires is a date in microseconds since 1970. Some dates have no form in RFC 3339.
-	Left    int64 `json:"left_us,omitzero"`
-	Expires int64 `json:"expires_us,omitzero"`
+	Left    *int64 `json:"left_us,omitzero"`
+	Expires *int64 `json:"expires_us,omitzero"`
 }
 
 // Export writes the keys that have a prefix as JSON Lines, as a restore would make them, and returns how many there are. A pool comes
@@ -160,9 +160,9 @@ func lineOf(e table.Entry) (l Line) {
 		l.Value, l.ValueBase64 = textOr(shown.Value)
 	}
 	if e.Expiry.IsDuration() {
-		l.Left = e.Expiry.End()
+		l.Left = new(max(e.Expiry.End(), 1))
 	} else if e.Expiry != 0 {
-		l.Expires = e.Expiry.End()
+		l.Expires = new(max(e.Expiry.End(), 1))
 	}
 	return l
 }

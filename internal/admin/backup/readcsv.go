@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -13,6 +12,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/transform"
+
 	"github.com/brightgate/tutti/internal/protocol/bulk"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
@@ -20,8 +21,8 @@ import (
 // A sheet is how a CSV file is laid out.
 type sheet struct {
 	comma rune
-	// skipped counts the lines up to the first key: titles, and the header if there is one.
-	skipped int
+	// skipped counts the lines up to the first key, and titles those of them above a header.
+	skipped, titles int
 	// key and value are columns. Width is how many there are, and hasHeader is set if they have names.
 	key, value, width int
 	hasHeader         bool
@@ -37,24 +38,29 @@ const (
 
 // sheetOf looks for a header that names the columns key and value. Without one, the first row must have just two cells.
 func sheetOf(start []byte) (sheet, error) {
-	lines := strings.SplitN(string(start), "\n", headerWithin+1)
-	for i, line := range lines[:min(len(lines), headerWithin)] {
+	lines := record.FindAllString(string(start), headerWithin)
+	lineOf := func(i int) int { return 1 + strings.Count(strings.Join(lines[:i], ""), "\n") }
+	for i, line := range lines {
 		for _, comma := range separators {
 			cells := cellsOf(strings.ToLower(line), comma)
 			key, value := slices.Index(cells, "key"), slices.Index(cells, "value")
-			if key >= 0 && value >= 0 && (slices.Contains(cells[key+1:], "key") || slices.Contains(cells[value+1:], "value")) {
-				return sheet{}, &lineError{i + 1, errors.New("two columns have the same name")}
-			} else if key < 0 || value < 0 {
+			switch {
+			case key < 0 || value < 0:
 				continue
-			} else if row := slices.IndexFunc(lines[:i], func(line string) bool { return mayBeRow(line, comma, key, value) }); row >= 0 {
-				return sheet{}, &lineError{row + 1, fmt.Errorf("it may be a row, but the header is on line %d; move it below that, or remove it", i+1)}
-			} else {
-				return sheet{comma, i + 1, key, value, len(cells), true, comma != '\t' && strings.Contains(line, string(comma)+" ")}, nil
+			case slices.Contains(cells[key+1:], "key") || slices.Contains(cells[value+1:], "value"):
+				return sheet{}, &lineError{lineOf(i), errors.New("two columns have the same name")}
+			case strings.Count(strings.Join(lines[:i+1], ""), `"`)%2 == 1:
+				return sheet{}, &lineError{lineOf(i), errors.New("a quote in the header, or above it, is not closed")}
 			}
+			if row := slices.IndexFunc(lines[:i], func(line string) bool { return mayBeRow(line, comma, key, value) }); row >= 0 {
+				return sheet{}, &lineError{lineOf(row), fmt.Errorf("it may be a row, but the header is on line %d; move it below that, or remove it", lineOf(i))}
+			}
+			spaced := comma != '\t' && strings.Contains(quoted.ReplaceAllString(line, "_"), string(comma)+" ")
+			return sheet{comma, lineOf(i+1) - 1, lineOf(i) - 1, key, value, len(cells), true, spaced}, nil
 		}
 	}
 	first := slices.IndexFunc(lines, func(line string) bool {
-		return strings.Trim(line, separators+" \r") != "" && !excelsHint.MatchString(line)
+		return strings.Trim(line, separators+" \n") != "" && !excelsHint.MatchString(line)
 	})
 	if first < 0 {
 		return sheet{}, errNoKeys
@@ -78,11 +84,16 @@ func mayBeRow(line string, comma rune, key, value int) bool {
 }
 
 var (
+	// A record ends at the first line end outside quotes.
+	record         = regexp.MustCompile(`(?:"[^"]*"|.)*\n?`)
+	quoted         = regexp.MustCompile(`"[^"]*"`)
 	excelsHint     = regexp.MustCompile(`^"?sep=."?\s*$`)
 	firstSeparator = regexp.MustCompile(`^(?:"(?:[^"]|"")*"|[^,;\t]*)([,;\t])`)
 	// heading matches what is likelier to be a column's name than a key, if the next row's is not like it.
 	heading = regexp.MustCompile(`^\pL[\pL _.#-]*$`)
 )
+
+var unseen = []*unicode.RangeTable{unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Other_Default_Ignorable_Code_Point}
 
 func cellsOf(line string, comma rune) []string {
 	rows := csv.NewReader(strings.NewReader(line))
@@ -96,12 +107,10 @@ func cellsOf(line string, comma rune) []string {
 
 // readCSV takes rows of keys and values, as strings. Without a prefix, it finds the longest that all the keys have.
 func (s *Show) readCSV(in *bufio.Reader, prefix *string) error {
+	in = bufio.NewReaderSize(transform.NewReader(in, new(lineEnds)), blockBytes)
 	start, err := in.Peek(blockBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
-	}
-	if bytes.IndexByte(start, '\n') < 0 && bytes.IndexByte(start, '\r') >= 0 { // Excel's "CSV (Macintosh)" ends its lines so.
-		return s.readCSV(bufio.NewReaderSize(returnsAsNewlines{in}, blockBytes), prefix)
 	}
 	layout, err := sheetOf(start)
 	if err != nil {
@@ -116,9 +125,7 @@ func (s *Show) readCSV(in *bufio.Reader, prefix *string) error {
 	rows.Comma, rows.TrimLeadingSpace, rows.FieldsPerRecord, rows.ReuseRecord = layout.comma, layout.spaced, -1, true
 	var first bulk.Item
 	var common commonPrefix
-	if layout.hasHeader {
-		s.Skipped = layout.skipped - 1
-	}
+	s.Skipped = layout.titles
 	for last := layout.skipped; ; {
 		bounded.N = longestLine
 		cells, err := rows.Read()
@@ -153,12 +160,30 @@ func (s *Show) readCSV(in *bufio.Reader, prefix *string) error {
 	}
 }
 
-type returnsAsNewlines struct{ io.Reader }
+// lineEnds turns any run of carriage returns outside quotes, with or without a line feed, into one line feed. Within quotes it gives
+// a line end one more return, since encoding/csv drops one.
+type lineEnds struct {
+	transform.NopResetter
+	isQuoted, afterReturn bool
+}
 
-func (r returnsAsNewlines) Read(b []byte) (int, error) {
-	n, err := r.Reader.Read(b)
-	copy(b, bytes.ReplaceAll(b[:n], []byte("\r"), []byte("\n")))
-	return n, err
+func (l *lineEnds) Transform(dst, src []byte, _ bool) (written, read int, _ error) {
+	out := dst[:0]
+	for i, c := range src {
+		if len(out)+2 > len(dst) {
+			return len(out), i, transform.ErrShortDst
+		}
+		switch l.isQuoted = l.isQuoted != (c == '"'); {
+		case l.isQuoted && l.afterReturn && c == '\n':
+			out = append(out, '\r', c)
+		case l.isQuoted || c != '\r' && c != '\n':
+			out = append(out, c)
+		case !l.afterReturn:
+			out = append(out, '\n')
+		}
+		l.afterReturn = c == '\r'
+	}
+	return len(out), len(src), nil
 }
 
 func isFilled(cell string) bool { return strings.TrimSpace(cell) != "" }
@@ -189,8 +214,10 @@ func (layout sheet) itemOf(cells []string, prefix *string) (item bulk.Item, err 
 		return item, errors.New("its key is empty")
 	case key != strings.TrimSpace(key):
 		return item, fmt.Errorf("the key %q begins or ends with a space", key)
-	case strings.ContainsFunc(key, func(r rune) bool { return !unicode.IsGraphic(r) && unicode.In(r, unicode.Cc, unicode.Cf, unicode.Z) }):
+	case strings.ContainsFunc(key, func(r rune) bool { return r < ' ' || r > '~' && unicode.In(r, unseen...) }):
 		return item, fmt.Errorf("the key %q has a control character, or one that cannot be seen", key)
+	case strings.HasSuffix(value, "\x1a"):
+		return item, errors.New("its value ends with Ctrl-Z; remove that")
 	case strings.EqualFold(key, "key") && strings.EqualFold(strings.TrimSpace(value), "value"):
 		return item, errors.New("it is a header, in the middle of the file")
 	case prefix != nil && !strings.HasPrefix(key, *prefix):

@@ -3,10 +3,13 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/zeebo/xxh3"
@@ -54,6 +57,9 @@ func (s *Show) readExport(in *bufio.Reader, prefix *string) error {
 		default:
 			err = s.addLine(&l, number)
 		}
+		if err == nil {
+			err = checkSpelling(text)
+		}
 		if err != nil && lines.Err() == nil {
 			return &lineError{number, err}
 		}
@@ -66,6 +72,33 @@ func (s *Show) readExport(in *bufio.Reader, prefix *string) error {
 	}
 	return lines.Err()
 }
+
+// checkSpelling refuses what encoding/json would change without a word in a valid line.
+func checkSpelling(line []byte) error {
+	names := make([][]byte, 0, 8)
+	for start := bytes.IndexByte(line, '"'); start >= 0; start = bytes.IndexByte(line, '"') {
+		end := start + 1
+		for ; line[end] != '"'; end++ {
+			if line[end] != '\\' {
+				continue
+			} else if pair := surrogates.Find(line[end:]); len(pair) == len(`\ud800`) {
+				return fmt.Errorf("it has half of a UTF-16 pair, %s; give text that is not UTF-8 in a field that ends in _base64", pair)
+			} else {
+				end += max(len(pair)-1, 1)
+			}
+		}
+		text := line[start+1 : end]
+		if line = bytes.TrimSpace(line[end+1:]); line[0] != ':' {
+			continue
+		} else if bytes.ContainsFunc(text, func(r rune) bool { return r > 'z' || 'A' <= r && r < '_' }) || slices.ContainsFunc(names, func(name []byte) bool { return bytes.Equal(name, text) }) {
+			return fmt.Errorf("the field %q is given twice, or is not spelled in plain lower case", text)
+		}
+		names = append(names, text)
+	}
+	return nil
+}
+
+var surrogates = regexp.MustCompile(`^(?i:\\ud[89ab]..\\ud[c-f]..|\\ud[89a-f]..)`)
 
 func explainJSON(err error) error {
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
@@ -126,11 +159,12 @@ func itemOf(l *Line) (item bulk.Item, err error) {
 	if item.Key, err = either("key", l.Key, l.KeyBase64); l.Type != "string" && l.Type != "pool" && l.Type != "claim" {
 		return item, fmt.Errorf(`its type is %q, and must be "string", "pool" or "claim"`, l.Type)
 	}
+	end := *cmp.Or(l.Left, l.Expires, new(int64(1)))
 	switch {
 	case err != nil:
 	case hasValue && l.Type != "string", hasPool && l.Type != "claim", l.Capacity != nil && l.Type == "string":
 		err = fmt.Errorf("it has a field that no %s has", l.Type)
-	case l.Left < 0 || l.Expires < 0 || l.Left != 0 && l.Expires != 0 || max(l.Left, l.Expires) > table.LatestEnd:
+	case end < 1 || end > table.LatestEnd || l.Left != nil && l.Expires != nil:
 		err = errors.New(`it may have one of "left_us" and "expires_us", which must be positive, and before the year 293,000`)
 	case l.Type == "string":
 		item.Value, err = either("value", l.Value, l.ValueBase64)
@@ -142,10 +176,10 @@ func itemOf(l *Line) (item bulk.Item, err error) {
 		item.Form, item.Capacity, item.Amount, item.Used, item.MakesPool = table.ClaimForm, *l.Capacity, l.Amount, l.Used, l.MakesPool
 		item.Pool, err = either("pool", l.Pool, l.PoolBase64)
 	}
-	if item.Guarded, item.Reserve = l.Guarded, l.Reserve; l.Left != 0 {
-		item.Timer = table.Duration(elapsed.Time(l.Left))
-	} else if l.Expires != 0 {
-		item.Timer = table.Date(table.Wall(l.Expires))
+	if item.Guarded, item.Reserve = l.Guarded, l.Reserve; l.Left != nil {
+		item.Timer = table.Duration(elapsed.Time(end))
+	} else if l.Expires != nil {
+		item.Timer = table.Date(table.Wall(end))
 	}
 	return item, err
 }

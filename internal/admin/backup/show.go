@@ -10,6 +10,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"regexp"
 	"slices"
 	"time"
 
@@ -116,7 +117,14 @@ func (r *meteredReader) Read(b []byte) (int, error) {
 
 func (s *Show) fill(in *bufio.Reader, prefix *string) error {
 	read := s.readCSV
-	if isExport(in) {
+	switch start, _ := in.Peek(blockBytes); {
+	case bytes.HasPrefix(start, []byte("\x1f\x8b")):
+		return errors.New("the file is compressed; pipe it through gunzip, and give - for its name")
+	case bytes.HasPrefix(start, []byte("PK\x03\x04")):
+		return errors.New(`the file is a workbook or a zip archive; unpack it, or save it as "CSV UTF-8"`)
+	case startOfJSON.Match(start) && bytes.TrimSpace(start)[0] == '[':
+		return errors.New("the file is a JSON array; put each of its objects on a line, as `jq -c '.[]'` does")
+	case startOfJSON.Match(start):
 		read = s.readExport
 	}
 	if err := read(in, prefix); err != nil {
@@ -142,8 +150,7 @@ func (s *Show) add(item *bulk.Item, strays bool) {
 	} else if item.Form == table.PoolForm && strays {
 		s.outsidePools[string(item.Key)] = slices.Clone(s.scratch)
 	}
-	e := table.Entry{Key: item.Key, Value: item.Value, Version: 1, Expiry: item.Timer}
-	s.Needs += e.Needs() + int64(e.HoldAllowance()+len(item.Pool)+item.Reserve)
+	s.Needs += table.RoomFor(len(item.Key), len(item.Value)+len(item.Pool), item.Timer, item.Reserve)
 	s.pending -= len(p.open.Items)
 	p.open = bulk.Batch{Items: item.Append(p.open.Items), Count: p.open.Count + 1, Late: item.Timer.IsDuration(), Strays: p.open.Strays || strays}
 	s.Keys, s.pending = s.Keys+1, s.pending+len(p.open.Items)
@@ -212,6 +219,11 @@ func (s *Show) finish() error {
 				seen.note(&item)
 			}
 		}
+		for key, pool := range seen.pools {
+			if !pool.hasLine {
+				s.Needs += table.RoomFor(len(key), 0, 0, 0)
+			}
+		}
 		first = earlier(first, seen.firstError())
 	}
 	if s.File = max(s.File, 1); first != nil {
@@ -229,9 +241,5 @@ func (e *lineError) Error() string { return fmt.Sprintf("line %d: %v", e.line, e
 
 var errNoKeys = errors.New("the file has no keys")
 
-// isExport looks at how a file begins. A CSV file may begin with a hash tag, but not with a brace and a quote.
-func isExport(in *bufio.Reader) bool {
-	start, _ := in.Peek(blockBytes)
-	rest, isObject := bytes.CutPrefix(bytes.TrimSpace(start), []byte("{"))
-	return isObject && bytes.HasPrefix(bytes.TrimSpace(rest), []byte(`"`))
-}
+// A CSV file may begin with a hash tag, but not with a brace and a quote.
+var startOfJSON = regexp.MustCompile(`^[\s[]*\{\s*"`)

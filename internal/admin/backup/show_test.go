@@ -8,6 +8,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/bulk"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // described returns a file's prefix and then its keys and values in order, or else its error.
@@ -51,6 +52,17 @@ func TestACSVFileIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		"sep=1,x\nsep=2,y\n":                             "sep=* sep=1=x sep=2=y",
 		"e:1a,x\ne:1b,x\ne:2a,x\ne:2b,x\n":               "e:* e:1a",
 		"e:é,x\ne:è,x\ne:ê,x\n":                          "e:* e:è",
+
+		"key,value\r\r\ne1:a,x\r\r\ne1:b,\"007\"\r\r\n":                      usual,
+		"row,\"fan\nname\",key,value,note\n1,Ann,e1:a,x,\n2,Bob,e1:b,007,\n": usual,
+		"key,value,\"fan\r\nname\"\r\ne1:a,x,\r\ne1:b\r\n":                   "line 4: it lacks a column",
+		"key,value\re1:a,\"x\r\ny\rz\"\re1:b,\"\r\"":                         "e1:* e1:a=x\r\ny\rz e1:b=\r",
+		"key,value,\"note, if any\"\ne1:a,  x,\ne1:b,y,\n":                   "e1:* e1:a=  x e1:b=y",
+		"A 5\" stage\r\nkey,value\r\ne1:a,x\r\n":                             "line 2: a quote in the header, or above it",
+		"key,value\ne1:a,x\x1a":                                              "line 2: its value ends with Ctrl-Z",
+		"\x1f\x8b\x08\x00":                                                   "the file is compressed",
+		"PK\x03\x04":                                                         "the file is a workbook",
+		"[\n  {\"type\": \"export\"}]":                                       "the file is a JSON array",
 
 		"e1:a,x\nkey,value\ne1:b,y\n":          "line 1: it may be a row",
 		"Seats\ne1:a,\nkey,value\ne1:b,y\n":    "line 2: it may be a row",
@@ -110,6 +122,24 @@ func TestACSVFilesKeysAreGuarded(t *testing.T) {
 	}
 }
 
+func TestAFileNeedsWhatANodeWillCountForItsKeys(t *testing.T) {
+	var file strings.Builder
+	var keys table.Table
+	for i := range 1000 {
+		e := table.Entry{Key: fmt.Appendf(nil, "gig:{row%d}:%d", i/20, i), Value: []byte("sold"), Version: 1, Guarded: true}
+		keys.Apply(e)
+		fmt.Fprintf(&file, "%s,%s\n", e.Key, e.Value)
+	}
+	s, err := ReadShow(t.Context(), strings.NewReader(file.String()), nil, 1, func(int64) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if counted := int64(keys.Needs() + keys.Reserved()*3/2); s.Needs < counted*99/100 || s.Needs > counted {
+		t.Errorf("the file needs %d bytes, and a node counts %d", s.Needs, counted)
+	}
+}
+
 func TestABadLineOfAnExportGetsItsNumberAndCause(t *testing.T) {
 	const first = `{"type":"export","format":1,"prefix":"e1:"}` + "\n"
 	const seat = `{"type":"string","key":"e1:{p}","value":"x"}` + "\r\n\n"
@@ -127,6 +157,12 @@ func TestABadLineOfAnExportGetsItsNumberAndCause(t *testing.T) {
 		`{"type":"string","key":"e1:b","value":"y","reserve":9}`:                      "line 4: only a guarded string with a timer",
 		`{"type":"string","key":"e1:{p}","value":"y"}`:                                `line 4: the key "e1:{p}" is on line 2 too`,
 		`{"type":"pool","key":"\u0000tutti\u0000horizon","capacity":1}`:               "line 4: the key is one that Tutti reserves",
+		`{"type":"string","key":"e1:b","value":"y","left_us":0}`:                      `line 4: it may have one of "left_us"`,
+		`{"type":"string","key":"e1:b","value":"y","expires_us":0}`:                   `line 4: it may have one of "left_us"`,
+		`{"type":"string","key":"e1:b","value":"y","Value":"z"}`:                      `line 4: the field "Value" is`,
+		`{"type":"string","key":"e1:b","value":"y", "value" :"z"}`:                    `line 4: the field "value" is`,
+		`{"type":"string","key":"e1:b","value":"\udce9"}`:                             "line 4: it has half of",
+		`{"type":"string","key":"e1:b","value":"\"key\":\\udce9\ud83d\ude00\ufffd"}`:  `e1:* e1:b="key":\udce9😀`,
 		`{"type":"list","key":"e1:b"}`:                                                `line 4: its type is "list"`,
 		`{"type":"pool","key":"e1:b"}`:                                                `line 4: it has no "capacity"`,
 		`{"type":"pool","key":"e1:b","capacity":1,"value":"y"}`:                       "line 4: it has a field that no pool has",

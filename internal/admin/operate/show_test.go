@@ -2,6 +2,7 @@ package operate_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
 	"slices"
@@ -33,8 +34,8 @@ func TestAnExportHasOneShowWithItsWholePools(t *testing.T) {
 	for text := range bytes.Lines(file.Bytes()) {
 		var l backup.Line
 		must(t, json.Unmarshal(text, &l))
-		if left := time.Duration(l.Left) * time.Microsecond; left > 50*time.Minute && left < 61*time.Minute {
-			l.Left = 1
+		if left := time.Duration(*cmp.Or(l.Left, new(int64))) * time.Microsecond; left > 50*time.Minute && left < 61*time.Minute {
+			*l.Left = 1
 		}
 		l.Cluster, l.At = "", time.Time{}
 		again, err := json.Marshal(l)

@@ -45,13 +45,17 @@ func (t *Table) Recount(limit int) (counted int) {
 // LeastHoldUse is less than any hold takes of its owner's memory, unless the cluster was full when that got its timer.
 const LeastHoldUse = (ConfirmBytes + ReplyBytes) * 3 / 2
 
+// RoomFor returns the memory that a node counts for a client's key, with all that is reserved for it.
+func RoomFor(keyBytes, valueBytes int, expiry Timer, reserve int) int64 {
+	return int64(needsOf(keyBytes, valueBytes) + (reserve+shortAllowance(valueBytes)+expiry.holdAllowance())*3/2)
+}
+
 // useOf returns what an entry takes of its owner's memory, with all that is reserved for it. Saved replies have a budget of their own.
 func useOf(sign int, key, value []byte, expiry Timer, kind Kind) quota.Use {
 	if kind == Saved || IsReserved(key) {
 		return quota.Use{}
 	}
-	reserved := expiry.holdAllowance() + reserveIn(kind, value) + shortAllowance(len(value))
-	bytes := int64(sign * (needsOf(len(key), len(value)) + reserved*3/2))
+	bytes := int64(sign) * RoomFor(len(key), len(value), expiry, reserveIn(kind, value))
 	if expiry != 0 {
 		return quota.Use{Timed: bytes}
 	}

@@ -41,6 +41,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [f58](f58-an-import-that-does-not-fit.md), [f59](f59-a-csv-import-changed-values.md), [f60](f60-a-return-on-every-value.md), [f61](f61-a-line-break-in-a-header.md), [f62](f62-three-bad-json-lines.md), [f63](f63-files-of-other-kinds.md) | files that an import misread or misjudged |
 | [f121](f121-status-across-a-broken-link.md), [f122](f122-an-old-throttle.md) | `status` when sides overlap; a throttle that outlasted its rebalance |
 | [F115](f115-an-ended-certificate-went-on-leading.md) | a node whose certificate had ended went on leading |
+| [scripts-forged-fates-and-no-keys](scripts-forged-fates-and-no-keys.md) | a script could forge `LOST` and `CANCELLED`, and one without keys could pass an earlier basket |
 
 | Release 0.5.0 | |
 |---|---|

@@ -10,7 +10,10 @@ import (
 )
 
 // AddTo notes all that a well-formed call may read and write.
-func (c *Call) AddTo(uses *admission.Footprint) {
+func (c *Call) AddTo(uses *admission.Footprint) { c.addTo(uses, nil) }
+
+// addTo is given a key of the slot in which the call runs, or nil. A script can use that slot even if it names no key.
+func (c *Call) addTo(uses *admission.Footprint, inSlot []byte) {
 	switch c.Spec.Keys.more {
 	case inRequest:
 		if r, err := basket.Parse(c.Args); err == nil {
@@ -19,7 +22,7 @@ func (c *Call) AddTo(uses *admission.Footprint) {
 	case inCommand:
 		if name, inner, err := parseOnce(c.Args); err == nil {
 			uses.Add(admission.Sets, name.Key)
-			inner.AddTo(uses)
+			inner.addTo(uses, name.Key)
 		}
 	default:
 		ofKey, ofSlot := admission.Reads, admission.ReadsSlot
@@ -31,12 +34,12 @@ func (c *Call) AddTo(uses *admission.Footprint) {
 		} else if c.writesWithoutDeleting() {
 			ofKey = admission.Sets
 		}
-		usesSlot := c.Spec.IsScript() || strings.HasPrefix(c.Spec.Name, "pool.")
 		for key := range c.Keys() {
-			if uses.Add(ofKey, key); usesSlot {
-				uses.Add(ofSlot, key)
-				usesSlot = false
-			}
+			uses.Add(ofKey, key)
+			inSlot = key
+		}
+		if inSlot != nil && (c.Spec.IsScript() || strings.HasPrefix(c.Spec.Name, "pool.")) {
+			uses.Add(ofSlot, inSlot)
 		}
 	}
 }
@@ -58,7 +61,13 @@ func (c *Call) writesWithoutDeleting() bool {
 
 // AddTo notes all that the transaction reads and writes.
 func (t *Transaction) AddTo(uses *admission.Footprint) {
+	var inSlot []byte
+	for i := 0; i < len(t.Calls) && inSlot == nil; i++ {
+		for inSlot = range t.Calls[i].Keys() {
+			break
+		}
+	}
 	for i := range t.Calls {
-		t.Calls[i].AddTo(uses)
+		t.Calls[i].addTo(uses, inSlot)
 	}
 }

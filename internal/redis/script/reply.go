@@ -159,7 +159,9 @@ var reservedStart, reservedWord = func() (start, word *regexp.Regexp) {
 	anyWord := strings.Join(words, "|")
 	phrases := "max number of clients|invalid password|unknown command|protocol error|connection is closed|" +
 		"client sent auth|auth <password>|wrong number of arguments for 'auth'|problem with ldap|error loading the extension|error unloading module"
-	return regexp.MustCompile(`(?i)^(\W|ERR)*(` + anyWord + "|" + phrases + ")"), regexp.MustCompile(`\b(` + anyWord + ")|NOSCRIPT")
+	// The Go client takes these for the fate of a named request, but only in capitals.
+	fates := "(?-i:" + wire.Cancelled.String() + "|" + wire.Lost.String() + `)\b`
+	return regexp.MustCompile(`(?i)^(\W|ERR)*(` + anyWord + "|" + phrases + "|" + fates + ")"), regexp.MustCompile(`\b(` + anyWord + ")|NOSCRIPT")
 }()
 
 // errorReply pays for the function of that name, whose regular expressions are slow.

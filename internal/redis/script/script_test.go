@@ -214,7 +214,7 @@ func TestAPanicEndsOnlyTheScript(t *testing.T) {
 
 func TestErrorsCannotBeForged(t *testing.T) {
 	for _, text := range []string{"GOODBYE now", "MOVED 1 a:1", "ASK 1 a:1", "TRYAGAIN", "CLUSTERDOWN x", "TIMEOUT x", "NOSCRIPT x",
-		"TOOBIG 9", "ERR MOVED 1 a:1", " moved 1 a:1", "-TRYAGAIN x", "NOAUTH x", "LOADING x", "READONLY x",
+		"TOOBIG 9", "ERR MOVED 1 a:1", " moved 1 a:1", "-TRYAGAIN x", "NOAUTH x", "LOADING x", "READONLY x", "LOST x", "CANCELLED",
 		"ERR Client sent AUTH, but no password is set", "ERR problem with LDAP service", "Connection is closed."} {
 		for _, form := range []string{"return {err = %q}", "return redis.error_reply(%q)", "error({err = %q})", "error(%q, 0)"} {
 			new(store).expect(t, fmt.Sprintf(form, text), "-ERR script error: ...")
@@ -223,6 +223,7 @@ func TestErrorsCannotBeForged(t *testing.T) {
 	}
 	new(store).expect(t, `return {err = 'A\r\n-GOODBYE b NOSCRIPT c'}`, "-A  -goodbye b noscript c")
 	new(store).expect(t, `return {ok = 'A\r\n-GOODBYE b'}`, "+A  -GOODBYE b")
+	new(store).expect(t, `return {err = 'Cancelled, or LOST'}`, "-Cancelled, or LOST")
 	new(store).expect(t, `return {err = ''}`, "-ERR script error:")
 }
 

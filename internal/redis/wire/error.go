@@ -37,7 +37,7 @@ const (
 	NotGateway
 	// PrefixClosed refuses a key that an import or a delete has.
 	PrefixClosed
-	// Guarded, Cancelled and Lost are answers, which a request may have saved. No library acts on them, so scripts may use the words.
+	// Guarded, Cancelled and Lost are answers, which a request may have saved. A script may pass Guarded on.
 	// Lost says that this copy of a request did nothing, and that nobody can tell what an earlier one did.
 	Guarded
 	Cancelled

@@ -10,7 +10,8 @@ import (
 )
 
 func resolveCommand() *cobra.Command {
-	return operatorCommand(&cobra.Command{
+	var yes bool
+	cmd := operatorCommand(&cobra.Command{
 		Use:   "resolve [ID apply|release]",
 		Short: "Decide the requests across slots whose decisions were lost",
 		Long: `Decide the requests across slots whose decisions were lost.
@@ -20,7 +21,9 @@ Tutti cannot tell whether it took effect, and its keys serve nobody, in any slot
 
 Without arguments, this lists those requests, with what each would still change. Look each up
 in your own records. "apply" makes those changes, and "release" leaves the keys as they were.
-Apply only a request that succeeded: any other may never have reached some of its keys.`,
+A caller is answered before those changes are made, so most such requests have succeeded.
+When in doubt, apply: a seat that is sold by mistake can be refunded. A release that may undo
+a sale changes nothing without --yes.`,
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) == 0 || len(args) == 2 && (args[1] == "apply" || args[1] == "release") {
 				return nil
@@ -31,6 +34,10 @@ Apply only a request that succeeded: any other may never have reached some of it
 		if len(args) == 0 {
 			return o.ListUnresolved(ctx)
 		}
-		return o.Resolve(ctx, args[0], args[1] == "apply")
+		return o.Resolve(ctx, args[0], args[1] == "apply", yes)
 	})
+	// --yes lets a release go ahead that may undo a sale; there is no gain to measure. It is off because only the shop's
+	// own record can show that the request did not succeed. See journal/f31-a-verdict-releases-a-sale.md.
+	cmd.Flags().BoolVar(&yes, "yes", false, "confirm that the request's caller was not told that it succeeded")
+	return cmd
 }

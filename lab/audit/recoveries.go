@@ -119,7 +119,7 @@ func partialLoss(s *story) {
 	}
 	for _, request := range undecided.FindAllStringSubmatch(s.require("resolve"), -1) {
 		verdict := map[bool]string{true: "apply", false: "release"}[s.sold[request[2]] != ""]
-		if out, code := s.cli(2*patience, "resolve", request[1], verdict); code != 0 {
+		if out, code := s.cli(2*patience, "resolve", request[1], verdict, "--yes"); code != 0 {
 			// The operator has no choice but the other verdict. The sales of the slots that were not listed show whether that loses any.
 			logf("the verdict %s was refused for %s, whose slot was listed: %v: %s", verdict, request[2], listed[slotOf(request[2])], oneLine(out))
 			verdict = map[string]string{"apply": "release", "release": "apply"}[verdict]

@@ -78,7 +78,14 @@ func TestRequestsThatLostTheirDecisionsWaitForTheOperator(t *testing.T) {
 		if id == nil {
 			t.Fatalf("%s is not listed:\n%s", kept[i], listing)
 		}
-		tutti("resolve", id[1], verdict.word)
+		if verdict.word == "release" {
+			if _, err := cluster.Admin(ctx, "resolve", id[1], "release"); err == nil || !strings.Contains(err.Error(), "When in doubt, give the verdict apply") {
+				t.Fatalf("a release that may undo a sale gives %v", err)
+			}
+			tutti("resolve", id[1], "release", "--yes")
+		} else {
+			tutti("resolve", id[1], "apply")
+		}
 		if owner, err := c.Do(ctx, "GET", kept[i]); fmt.Sprintf("%s", owner) != verdict.owner {
 			t.Errorf("after the verdict to %s, the seat is %q: %v", verdict.word, owner, err)
 		}

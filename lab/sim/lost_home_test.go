@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // Some steps of a request are taken, and then two or all three disks of its home are destroyed.
@@ -39,6 +40,25 @@ func TestARequestWhoseHomeIsLostWaitsForAVerdict(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The caller has its answer, and the marks are just those of a request that was cancelled before its decision.
+func TestLimitAVerdictReleasesARequestThatWasAcknowledged(t *testing.T) {
+	t.Parallel()
+	var failure error
+	onStage(t, 6, 3, func(s *story, cast []*node) {
+		s.move(1, cast[3:]...)
+		s.settle()
+		c, _ := s.coordinate("MSET b x a x", stepsToDecide)
+		s.require(c.IsKnown(), "the story needs an answer")
+		s.loseMost(cast[:3]...)
+		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
+		s.pass(s.leases(20))
+		if s.rule(s.doubts()[0], false) && s.within(s.leases(40), s.unmarked) && s.exchange("EXISTS a").reply == ":0\r\n" {
+			failure = errors.New("a slot that has lost nothing lacks an acknowledged write")
+		}
+	})
+	knownbug.Limit(t, failure)
 }
 
 // The request has marked only one of the keys a and d when its home is lost.

@@ -3,6 +3,7 @@ package operate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -19,7 +20,7 @@ func (o Operator) ListUnresolved(ctx context.Context) error {
 		return err
 	}
 	for _, r := range u.Requests {
-		evidence := "nothing shows whether it took effect"
+		evidence := "its caller may have been told that it succeeded"
 		switch {
 		case r.Needs == "apply":
 			evidence = "a part of it has been applied, so only the verdict apply is accepted"
@@ -43,8 +44,8 @@ func (o Operator) ListUnresolved(ctx context.Context) error {
 	}
 	if len(u.Requests) > 0 {
 		o.say(`These keys serve nobody until you decide. No verdict that has been checked applies a request in part, outside the slots that were given up.
-If its caller was told that it succeeded, or a part has been applied: tutti resolve ID apply
-Otherwise: tutti resolve ID release`)
+Only if your own record shows that its caller was NOT told that it succeeded: tutti resolve ID release --yes
+Otherwise, and when in doubt: tutti resolve ID apply`)
 	}
 	if u.Unheard > 0 {
 		return fmt.Errorf("%s did not answer, and may have requests across slots that wait for a verdict; once they have leaders: tutti resolve", count(u.Unheard, "ensemble"))
@@ -55,8 +56,8 @@ Otherwise: tutti resolve ID release`)
 	return nil
 }
 
-// Resolve gives one of them its verdict, and returns when its keys are free.
-func (o Operator) Resolve(ctx context.Context, id string, apply bool) error {
+// Resolve gives one of them its verdict, and returns when its keys are free. A release that may undo a sale must be confirmed.
+func (o Operator) Resolve(ctx context.Context, id string, apply, confirmed bool) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for given := false; ; wait.For(ctx, pollEvery) {
@@ -64,7 +65,11 @@ func (o Operator) Resolve(ctx context.Context, id string, apply bool) error {
 		if err != nil {
 			return fmt.Errorf("not every ensemble has answered, so see `tutti status`, and run this again: %w", err)
 		}
-		switch listed := slices.ContainsFunc(u.Requests, func(r admin.UnresolvedRequest) bool { return r.ID == id }); {
+		i := slices.IndexFunc(u.Requests, func(r admin.UnresolvedRequest) bool { return r.ID == id })
+		switch listed := i >= 0; {
+		case listed && !given && !apply && !confirmed && u.Requests[i].Needs == "":
+			return errors.New("nothing has changed, because the caller may have been told that this request succeeded, and releasing it would then undo a sale. " +
+				"When in doubt, give the verdict apply. Only if your own record shows that it did not succeed, run the command again with --yes")
 		case listed && !given:
 			if err := o.Client.Resolve(ctx, id, apply); err != nil {
 				return err

@@ -56,6 +56,9 @@ func (w *world) recount(holder func(quorum.EnsembleID) *node) []quota.Statement 
 	}
 	book := quota.NewBook(0, users, nil, 0)
 	for id := range quorum.EnsembleID(w.ensembles) {
+		if holder(id) == nil {
+			return nil // Its leader is handing over, and no node believes that there are no users.
+		}
 		p := holder(id).peer(id)
 		if p == nil || !p.Mark.NamesState() {
 			continue

@@ -42,6 +42,10 @@ An "independent" check, review or audit was made by a language model that had no
 | [f121](f121-status-across-a-broken-link.md), [f122](f122-an-old-throttle.md) | `status` when sides overlap; a throttle that outlasted its rebalance |
 | [F115](f115-an-ended-certificate-went-on-leading.md) | a node whose certificate had ended went on leading |
 | [scripts-forged-fates-and-no-keys](scripts-forged-fates-and-no-keys.md) | a script could forge `LOST` and `CANCELLED`, and one without keys could pass an earlier basket |
+| [old-disks-prove-nothing](old-disks-prove-nothing.md) | one count of good disks for elections and commands; what it took to make the veto exact |
+| [f25](f25-an-old-disk-condemns-good-ones.md), [f26](f26-old-disks-elect.md), [f27](f27-recover-trusts-an-old-disk.md), [f28](f28-recover-on-an-old-view.md), [f29](f29-newcomers-oust-on-an-old-view.md) | a false veto, and old disks and views that were trusted |
+| [g11](g11-a-machine-resumed-with-its-memory.md) | a machine that is resumed with its memory, and how the simulator makes one |
+| [f30](f30-hung-disks-have-no-veto.md), [f31](f31-a-verdict-releases-a-sale.md) | two limits: neighbours whose disks hung, and a verdict that undoes a sale |
 
 | Release 0.5.0 | |
 |---|---|

@@ -23,4 +23,4 @@ The set of nodes that data depends on was also turned round, into the set that i
 **Cost.** With the root down and any ensemble short of a majority, `recover --lost` wants `--yes` even for a node that holds nothing. A node that lags takes up to a second longer for each round
 of reports, and then names a better one to ask. Reports are as before, so nodes of 0.3.0 can supply the evidence.
 
-**What it does not cover.** A verdict reserves nothing, and a move may begin just after it. With the root down, a majority made up only of old copies of disks and of peers that missed a move can vouch for an old view.
+**What it does not cover.** A verdict reserves nothing, and a move may begin just after it. With the root down, a majority made up only of old copies of disks and of peers that missed a move can vouch for an old view. [Release 0.6.0 closed that](f28-recover-on-an-old-view.md).

@@ -44,7 +44,7 @@ The cost is about 25 bytes in a heartbeat, and up to three more syncs a second o
 The earlier review proposed that nobody be excused while any voter is known to be old. That would have taken away what `--resume-after` promises, which is to resume beside one old disk.
 The rule is instead that the other voters must be a majority by themselves. For `--resume-after` that changes only the case which lost the sale.
 
-An election of all five ignores the veto. With three disks known to be old it might lose a write, but the other two may well have everything, and no command exists by which an operator could say so.
+An election of all five ignores the veto. With three disks known to be old it might lose a write, but the other two may well have everything, and no command exists by which an operator could say so. [Release 0.6.0 reversed that](old-disks-prove-nothing.md).
 
 ## Results
 

@@ -21,10 +21,11 @@ func recoverCommand() *cobra.Command {
 --lost lets elections count a node as an empty disk, and has its peers replaced. It loses
 nothing while most of each ensemble's disks are intact, and it works with the root down.
 It refuses a node that is running. If data depends on the node, which may only be paused or
-out of reach, it says what to make sure of, and changes nothing without --yes.
+out of reach, it says what to make sure of, and changes nothing without --yes. After a power
+cut that is so of any node with peers, since the others cannot tell whether their disks are old.
 
---accept-data-loss restarts the ensembles that have lost most of their disks, from whatever
-their other peers hold. Acknowledged writes may be lost. It says which slots are at risk,
+--accept-data-loss restarts the ensembles most of whose disks are lost or old, from whatever
+their peers hold. Acknowledged writes may be lost. It says which slots are at risk,
 and changes nothing without --yes. The cluster then has a new name. Those slots are closed
 until "tutti open", and are refused for good to clients that have the old name.
 If the root is lost too, named users lose their passwords, since a revocation may be lost with it.

@@ -140,8 +140,9 @@ type Command struct {
 	Spared quorum.List `json:"spared,omitzero"`
 	// DryRun works out the plan from all that the root has decided, and changes nothing.
 	DryRun bool `json:"dry_run,omitzero"`
-	// Census is, for AcceptLoss, filled in by the node that takes the command.
-	Census census `json:"census,omitzero"`
+	// Census and OldDisks are, for AcceptLoss, filled in by the node that takes the command.
+	Census   census      `json:"census,omitzero"`
+	OldDisks quorum.List `json:"old_disks,omitzero"`
 }
 
 // names returns the nodes that the command names.
@@ -183,7 +184,7 @@ func (c Command) forRoot(unixSecond func() (uint32, error)) root.Command {
 			if err != nil && len(c.Ensembles) > 0 {
 				return nil, fmt.Errorf("%w; if most machines are gone, start more nodes under new names, and stop none that is running, though it be lost: %w", err, root.ErrBusy)
 			}
-			return c.Census.forRoot().AcceptLoss(c.notYetRestarted(s), generation, c.Spared...)(s)
+			return c.Census.forRoot(c.OldDisks).AcceptLoss(c.notYetRestarted(s), generation, c.Spared...)(s)
 		}
 	case FinishRestore:
 		return root.FinishRestore(c.Backup)
@@ -273,11 +274,11 @@ func (s *Server) command(ctx context.Context, c Command) (*Plan, error) {
 		return planOf(state, summary), asRefusal(err)
 	}
 	if c.Verb == AcceptLoss {
-		spared, err := s.awaitLostRecorded(ctx)
+		a, err := s.awaitLostRecorded(ctx)
 		if err != nil {
 			return nil, err
 		}
-		c.Spared = append(c.Spared, spared.Without(c.Spared...)...)
+		c.Spared, c.OldDisks = append(c.Spared, a.Spared().Without(c.Spared...)...), a.oldDisks()
 		if c.Census, err = s.takeCensus(ctx); err != nil {
 			return nil, err
 		}

@@ -17,7 +17,7 @@ const gossipTimeout = time.Second
 
 var (
 	errBehind    = errors.New("the node that answered has older metadata than others")
-	errUnvouched = errors.New("the node that answered may have old metadata, since neither the root nor most peers of every ensemble have answered it")
+	errUnvouched = errors.New("the node that answered may have old metadata, since neither the root nor enough peers of every ensemble have answered it")
 )
 
 // current is an assessment whose reports show that its metadata is not old. Only such metadata can say what a node
@@ -31,7 +31,7 @@ func (a *assessment) current() (current, error) {
 	if isBehind(a.state, a.reports) {
 		return current{}, errBehind
 	}
-	if l, led := a.leads[quorum.Root]; led && a.reports[l.node].Confirmed {
+	if a.rootHasAnswered() {
 		return current{a}, nil
 	}
 	for e := range a.state.Ensembles() {
@@ -42,12 +42,38 @@ func (a *assessment) current() (current, error) {
 	return current{a}, nil
 }
 
+func (a *assessment) rootHasAnswered() bool {
+	l, led := a.leads[quorum.Root]
+	return led && a.reports[l.node].Confirmed
+}
+
 // witnessed reports whether the peers that have answered must, between them, have seen every write of an ensemble
-// and every change of its view, since each of those needs a majority.
+// and every change of its view. That is just what an election asks of them.
 func (a *assessment) witnessed(e *meta.Ensemble) bool {
-	answering := only(e.View.Members(), func(m quorum.NodeID) bool { return a.reports[m] != nil })
-	holding := only(answering, func(m quorum.NodeID) bool { return !a.unsettled[peer{e.ID, m}].Empty })
-	return majorityOfEach(e.View, answering) && e.View.Rule().Intact(setOf(e.View, answering), setOf(e.View, holding)) && !root.Salvaging(a.state, e)
+	votes := a.votes(e)
+	if e.View.Founding() && a.rootHasAnswered() {
+		votes.Proven = votes.Given // It has yet to take a write.
+	}
+	return e.View.Rule().Elects(votes) && !root.Salvaging(a.state, e)
+}
+
+// votes returns what the reports say of an ensemble's peers, as if all that have answered had voted.
+func (a *assessment) votes(e *meta.Ensemble) (v quorum.Votes) {
+	where := func(test func(*report, unsettled) bool) quorum.Set {
+		return e.View.Among(only(e.View.Members(), func(m quorum.NodeID) bool {
+			return a.reports[m] != nil && test(a.reports[m], a.unsettled[peer{e.ID, m}])
+		}))
+
+	}
+	v.Given = where(func(*report, unsettled) bool { return true })
+	// A node that has restarted with older metadata may have no such peer, and so nothing to report of it.
+	v.Proven = where(func(r *report, u unsettled) bool {
+		return !u.Unproven && !u.Empty && (r.Confirmed || r.Revision >= e.Revision)
+	})
+	v.Marked = where(func(_ *report, u unsettled) bool { return !u.Empty })
+	v.Old = where(func(r *report, u unsettled) bool { return r.OldDisk && !u.Renewed }) &^ v.Proven
+	v.Lost = e.View.Among(only(e.View.Members(), func(m quorum.NodeID) bool { return a.lost[m] }))
+	return v
 }
 
 // isBehind reports whether any node has a later revision than state, or any peer a later view.
@@ -107,7 +133,7 @@ func (c current) findDispensable() map[quorum.NodeID]bool {
 func (s *Server) MayOust(ctx context.Context, id quorum.NodeID) error {
 	c, err := s.assess(s.gather(ctx, s.node.Load().Meta().Nodes())).current()
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; if this lasts, see tutti recover --lost %s", err, name(s.node.Load().Meta(), id))
 	}
 	return c.mayOust(c.state.Node(id))
 }
@@ -116,16 +142,11 @@ func (c current) mayOust(n *meta.Node) error {
 	switch {
 	case c.reports[n.ID] != nil || c.cutOff(n.ID):
 		return errors.New("it is still running")
-	case n.Down:
-		return nil
-	case !HoldsPeers(c.state, n.ID):
-		// It has nothing to lose. It is nobody's neighbour, so it is never recorded as down.
-		return nil
-	case c.RootLeader != "":
-		return errors.New("the cluster does not yet count it as down")
 	case !c.dispensable[n.ID]:
 		return fmt.Errorf("data may depend on it; see tutti recover --lost %s", n.Name)
+	case c.RootLeader != "" && !n.Down && HoldsPeers(c.state, n.ID):
+		// One without peers is nobody's neighbour, so it is never recorded as down.
+		return errors.New("the cluster does not yet count it as down")
 	}
-	// The root cannot record it as down, and may be waiting for this very loss.
 	return nil
 }

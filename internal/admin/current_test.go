@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/brightgate/tutti/internal/network/rpc"
@@ -92,6 +94,59 @@ func TestANodeThatIsBehindSendsTheOperatorToAWorkingOne(t *testing.T) {
 		}
 		if at := assess(state, reports).betterInformed(); (at.Host == "n2") != (c.ahead && !c.stalled) {
 			t.Errorf("%+v: the operator is sent to %v", c, at)
+		}
+	}
+}
+
+func TestDisksThatMayBeOldAreNoWitnesses(t *testing.T) {
+	restart := func(r reportsByNode, ids ...quorum.NodeID) {
+		r[1].Leads = nil
+		for _, id := range ids {
+			r[id].Confirmed, r[id].Unsettled = false, []unsettled{{ID: quorum.Root, Unproven: true}, {Unproven: true}}
+		}
+	}
+	for name, c := range map[string]struct {
+		change func(reportsByNode)
+		given  bool
+	}{
+		"three peers are proven":   {func(r reportsByNode) { restart(r, 4); delete(r, 5) }, true},
+		"all five have restarted":  {func(r reportsByNode) { restart(r, 1, 2, 3, 4, 5) }, true},
+		"two of them on old disks": {func(r reportsByNode) { restart(r, 1, 2, 3, 4, 5); r[1].OldDisk, r[2].OldDisk = true, true }, true},
+		"three have restarted":     {func(r reportsByNode) { restart(r, 1, 2, 3); delete(r, 4); delete(r, 5) }, false},
+		"four have restarted":      {func(r reportsByNode) { restart(r, 1, 2, 3, 4); delete(r, 5) }, false},
+		"one of three has":         {func(r reportsByNode) { restart(r, 3); delete(r, 4); delete(r, 5) }, false},
+		"three of five disks are old": {func(r reportsByNode) {
+			restart(r, 1, 2, 3, 4, 5)
+			r[1].OldDisk, r[2].OldDisk, r[3].OldDisk = true, true, true
+		}, false},
+	} {
+		given := leavesGiven(c.change)
+		for _, leave := range []string{"give up", "oust", "empty"} {
+			if slices.Contains(given, leave) != c.given {
+				t.Errorf("%s, and the leaves are %q", name, given)
+			}
+		}
+	}
+}
+
+func TestANodeThatIsDownIsNotOustedWhileDataDependsOnIt(t *testing.T) {
+	state, reports := stage(func(s scene) { s.silence(1); s.unsettle(unsettled{Unproven: true}, 3, 4) })
+	state.Node(1).Down = true
+	if c, err := assess(state, reports).current(); err != nil || c.mayOust(state.Node(1)) == nil {
+		t.Errorf("it is ousted, or the root does not vouch for the metadata: %v", err)
+	}
+}
+
+func TestOldDisksCountAsLostOnesUnlessTheirPeersHaveBeenProvenSince(t *testing.T) {
+	for renewed, want := range map[bool]Reason{false: DataLost, true: Electing} {
+		o := assessAfter(func(s scene) {
+			s.reports[1].Leads = nil
+			s.unsettle(unsettled{Unproven: true}, 1, 2, 3, 4)
+			s.unsettle(unsettled{Unproven: true, Renewed: renewed}, 5)
+			s.reports[3].OldDisk, s.reports[4].OldDisk, s.reports[5].OldDisk = true, true, true
+		}).Unavailable[0]
+		if o.Reason != want || strings.Contains(o.Remedy, "--accept-data-loss") == renewed {
+			t.Errorf("%s. %s", o.Why, o.Remedy)
 		}
 	}
 }

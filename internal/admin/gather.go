@@ -94,6 +94,8 @@ type unsettled struct {
 	// These are as in ensemble.Status.
 	Resumes           bool          `json:",omitzero"`
 	Waited, ResumesIn time.Duration `json:",omitzero"`
+	// Renewed is set if its node has an old disk, on which it has been proven since.
+	Renewed bool `json:",omitzero"`
 }
 
 type election struct {
@@ -124,7 +126,7 @@ func (s *Server) report() *report {
 			r.Leads = append(r.Leads, lead{p.ID, p.Leader.Number, p.View.Version, p.Keys, p.Bytes, p.Reads, p.Writes, p.Behind, p.Debts, status.Closed[p.ID]})
 			r.ClosedPrefixes.addEnsemble(p.ID, p.Closed)
 		case !p.Proven || !p.Marked || len(p.WaitingFor) > 0:
-			r.Unsettled = append(r.Unsettled, unsettled{p.ID, !p.Proven, !p.Marked, p.WaitingFor, p.Resumes, p.Waited, p.ResumesIn})
+			r.Unsettled = append(r.Unsettled, unsettled{p.ID, !p.Proven, !p.Marked, p.WaitingFor, p.Resumes, p.Waited, p.ResumesIn, status.OldDisk && !p.Old})
 		}
 	}
 	for _, e := range status.Ahead {

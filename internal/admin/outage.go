@@ -50,7 +50,8 @@ type Outage struct {
 
 // diagnose follows the rules of elections (quorum.Rule.Elects) to find what holds one up.
 func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
-	var silent, unheard, gone, answering, proven quorum.List
+	var silent, unheard, gone, answering quorum.List
+	votes := a.votes(e)
 	for _, m := range only(e.View.Members(), e.View.Votes) {
 		switch u := a.unsettled[peer{e.ID, m}]; {
 		case a.reports[m] == nil && a.lost[m]:
@@ -61,13 +62,11 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 			answering, unheard = append(answering, m), append(unheard, u.WaitingFor...)
 			if u.Empty {
 				gone = append(gone, m)
-			} else if !u.Unproven {
-				proven = append(proven, m)
 			}
 		}
 	}
 	unheard = only(answering, unheard.Has)
-	left, kept := setOf(e.View, slices.Concat(silent, answering)), ^setOf(e.View, gone)
+	left, kept := e.View.Among(slices.Concat(silent, answering)), ^e.View.Among(gone)
 	lostIncoming := only(e.View.New, func(m quorum.NodeID) bool { return a.lost[m] && a.reports[m] == nil })
 	// Any other ensemble's change would be aborted or planned anew, but the root cannot do that to its own.
 	rootIsStuck := e.ID == quorum.Root && e.View.Joint() && 2*len(lostIncoming) >= len(e.View.New)
@@ -76,23 +75,24 @@ func (a *assessment) diagnose(e *meta.Ensemble) (Reason, quorum.List) {
 		return DataLost, lostIncoming
 	case e.View.Founding() && !rootIsStuck:
 		return Creating, silent
-	case !e.View.Rule().Intact(left, kept):
-		return DataLost, only(gone, e.View.Old.Has)
+	case !e.View.Rule().Intact(left, kept, votes.Old):
+		return DataLost, only(e.View.Members(), func(m quorum.NodeID) bool {
+			return gone.Has(m) && e.View.Old.Has(m) || e.View.Among(quorum.List{m})&votes.Old != 0
+		})
 	case rootIsStuck:
 		return DataLost, lostIncoming
 	case len(silent) > 0 && !majorityOfEach(e.View, answering):
 		return NoMajority, silent
-	case len(silent) > 0 && !majorityOfEach(e.View, proven):
+	case len(silent) > 0 && !e.View.Rule().Met(votes.Proven):
 		where := func(says func(*report) bool) quorum.Set {
-			return setOf(e.View, only(answering, func(m quorum.NodeID) bool { return says(a.reports[m]) }))
+			return e.View.Among(only(answering, func(m quorum.NodeID) bool { return says(a.reports[m]) }))
 		}
-		votes := quorum.Votes{Given: setOf(e.View, answering), Proven: setOf(e.View, proven), Marked: kept,
-			Excusing: where(func(r *report) bool { return r.Resumes }), Trusting: where(func(r *report) bool { return r.Trusts })}
+		votes.Excusing, votes.Trusting = where(func(r *report) bool { return r.Resumes }), where(func(r *report) bool { return r.Trusts })
+		votes.Trusting &= votes.Proven | where(func(r *report) bool { return !r.OldDisk })
 		if _, waitIsRunning := a.resumesIn(e); waitIsRunning && e.View.Rule().Elects(votes) {
-			if votes.Old = where(func(r *report) bool { return r.OldDisk }) &^ votes.Proven; !e.View.Rule().Elects(votes) {
-				return Vetoed, silent
-			}
 			return Resuming, silent
+		} else if !e.View.Rule().Intact(votes.Given, votes.Marked, votes.Old) && votes.Old != 0 {
+			return Vetoed, silent
 		}
 		return Restarted, silent
 	case len(unheard) > 0:
@@ -170,21 +170,18 @@ func only(list quorum.List, keep func(quorum.NodeID) bool) quorum.List {
 	return slices.DeleteFunc(slices.Clone(list), func(m quorum.NodeID) bool { return !keep(m) })
 }
 
-func majorityOfEach(v quorum.View, nodes quorum.List) bool { return v.Rule().Met(setOf(v, nodes)) }
-
-func setOf(v quorum.View, nodes quorum.List) (set quorum.Set) {
-	for i, m := range v.Members() {
-		if nodes.Has(m) {
-			set = set.With(i)
-		}
-	}
-	return set
-}
+func majorityOfEach(v quorum.View, nodes quorum.List) bool { return v.Rule().Met(v.Among(nodes)) }
 
 func (a *assessment) addOutage(id quorum.EnsembleID, reason Reason, nodes quorum.List) *Outage {
 	waitingFor := names(a.state, nodes)
 	slices.Sort(waitingFor)
 	needed := slices.ContainsFunc(nodes, func(m quorum.NodeID) bool { return !a.dispensable[m] })
+	if reason == Restarted {
+		// No node can show that nothing depends on the others, so the command will ask the operator.
+		e := a.state.Ensemble(id)
+		votes := a.votes(e)
+		needed = !e.View.Rule().Intact(votes.Given, votes.Marked, votes.Old)
+	}
 	why, remedy := explain(reason, waitingFor, needed)
 	if e := a.state.Ensemble(id); e != nil && (reason == Electing || reason == CutOff) {
 		isFull := func(m quorum.NodeID) bool { return a.reports[m] != nil && a.reports[m].Full }
@@ -251,11 +248,11 @@ func explain(reason Reason, nodes []string, needed bool) (why, remedy string) {
 	case reason == NoMajority:
 		return "waiting for " + who + ": no majority of the peers is up", startOrRecover
 	case reason == DataLost:
-		return "the disks of " + who + " are lost or empty, so acknowledged writes may be on no surviving peer",
-			"If those disks still exist, as when nodes have started before their volumes were mounted, first stop all those nodes, and then start them on " +
+		return "the disks of " + who + " are lost, empty or old copies, so acknowledged writes may be on no surviving peer",
+			"If those disks still exist, as when nodes have started from snapshots or before their volumes were mounted, first stop all those nodes, and then start them on " +
 				"their original data directories: that loses nothing. If a node has run on a second directory, as beneath a mount point, the data may be in that one, " +
 				`and "When a node has started without its volume" in docs/operations.md says how to get at both. Otherwise make sure that each of those machines is off or wiped, ` +
-				"and not just out of reach. Then, to go on from what survives: tutti recover --accept-data-loss"
+				"and not just out of reach, unless it answers from an old copy. Then, to go on from what survives: tutti recover --accept-data-loss"
 	}
 	return "electing a leader", "Wait a moment."
 }

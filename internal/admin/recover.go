@@ -37,7 +37,7 @@ func errStillHeard(name string) error {
 func errUnsure(names []string) error {
 	return rpc.Refuse("nothing has changed, because this would give up data that %s may still hold. A node that does not answer may only be paused, "+
 		"or be selling seats beyond a firewall or a cut in the network, and going on without it would then sell them twice. First make sure, at the machines "+
-		"themselves, that each is switched off and that its disk is gone for good. Only then run the command again with --yes", strings.Join(names, ", "))
+		"themselves, that each is switched off and that its disk is gone for good, and that no other disk has gone back to a snapshot. Only then run the command again with --yes", strings.Join(names, ", "))
 }
 
 // markLost marks all of the nodes, or none.
@@ -133,8 +133,8 @@ func (s *Status) Spared() (spared quorum.List) {
 }
 
 // awaitLostRecorded returns when the root has recorded every loss that any node knows of, as those
-// are the losses that the operator was shown. It returns the nodes that are not lost, or are running.
-func (s *Server) awaitLostRecorded(ctx context.Context) (spared quorum.List, err error) {
+// are the losses that the operator was shown. It returns the assessment that showed them.
+func (s *Server) awaitLostRecorded(ctx context.Context) (*assessment, error) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	n := s.node.Load()
@@ -145,5 +145,15 @@ func (s *Server) awaitLostRecorded(ctx context.Context) (spared quorum.List, err
 			return nil, errors.New("the root has not yet recorded every lost node")
 		}
 	}
-	return a.Spared(), nil
+	return a, nil
+}
+
+// oldDisks returns the nodes whose disks are known to be old.
+func (a *assessment) oldDisks() (old quorum.List) {
+	for _, n := range a.state.Nodes() {
+		if r := a.reports[n.ID]; r != nil && r.OldDisk {
+			old = append(old, n.ID)
+		}
+	}
+	return old
 }

@@ -125,10 +125,10 @@ type census struct {
 	Ahead [][]byte
 }
 
-func (c census) forRoot() root.Census {
+func (c census) forRoot(oldDisks quorum.List) root.Census {
 	held := root.Held{}
 	addViews(held, c.Ahead)
-	return root.Census{Era: c.Era, Survivors: c.Survivors, Held: held}
+	return root.Census{Era: c.Era, Survivors: c.Survivors, Held: held, OldDisks: oldDisks}
 }
 
 // takeCensus returns an empty one unless the root awaits it.
@@ -183,7 +183,12 @@ func (a *assessment) inDoubt(e *meta.Ensemble) (gone quorum.List, doubted bool) 
 	if a.held == nil {
 		return nil, false
 	}
-	survives := func(m quorum.NodeID) bool { return a.reports[m] != nil || !a.lost[m] && a.state.Node(m) != nil }
+	survives := func(m quorum.NodeID) bool {
+		if r := a.reports[m]; r != nil {
+			return !r.OldDisk
+		}
+		return !a.lost[m] && a.state.Node(m) != nil
+	}
 	members := e.View.Members()
 	if e.ID == quorum.Root || e.View.Founding() {
 		members = nil

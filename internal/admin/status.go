@@ -53,7 +53,7 @@ type Status struct {
 	ResumeUnheard      []string `json:"resume_unheard,omitempty"`
 	Upgrade            Upgrade  `json:"upgrade"`
 	// Available means that every ensemble is serving, the root included, and with dates. Healthy means,
-	// besides, that every peer is caught up and hears the others, no node is stuck or slow, no view is pending, and no list is short, lopsided or misplaced.
+	// besides, that every peer is caught up and hears the others, no node is stuck or slow, no disk is old, no view is pending, and no list is short, lopsided or misplaced.
 	Available bool `json:"available"`
 	Healthy   bool `json:"healthy"`
 	// Survives is left out if no ensemble has a leader, or the views are not shown or may be old.
@@ -118,6 +118,8 @@ type NodeStatus struct {
 	Spare int64 `json:"spare_bytes"`
 	// Revision is how far gossip has brought its metadata. It is left out until that is confirmed.
 	Revision meta.Revision `json:"revision,omitzero"`
+	// OldDisk means that its disk is known to be an old copy, and that it has not yet caught up.
+	OldDisk bool `json:"old_disk,omitzero"`
 	// SetAside means that it is kept from leading. One of the warnings says why.
 	SetAside bool     `json:"set_aside,omitzero"`
 	Warnings []string `json:"warnings,omitempty"`
@@ -352,7 +354,9 @@ func (a *assessment) addNode(n *meta.Node) {
 	warn(len(unheard) > 0, "cannot hear "+strings.Join(names(a.state, unheard[:min(len(unheard), listedNodes)]), ", ")+"; check the network")
 	warn(r.Full, "memory or disk full, refusing growth")
 	warn(r.DiskStalled, "disk stalled")
+	status.OldDisk = r.OldDisk && !a.lost[n.ID]
 	warn(r.OldDisk, "its disk is an old copy, and it has not yet caught up")
+	a.Healthy = a.Healthy && !status.OldDisk
 	warn(r.Aside != "", "SET ASIDE: "+r.Aside)
 	status.SetAside = r.Aside != ""
 	seemsWell := r.Aside == "" || r.Probation

@@ -62,6 +62,7 @@ func TestHealthyMeansCaughtUpAndSettled(t *testing.T) {
 		"a follower has died, unnoticed": func(s scene) { s.silence(5) },
 		"a follower is behind":           func(s scene) { s.reports[1].Leads[0].Behind = quorum.List{5} },
 		"a follower has just restarted":  func(s scene) { s.unsettle(unsettled{Unproven: true}, 5) },
+		"a disk is known to be old":      func(s scene) { s.reports[5].OldDisk = true },
 		"a node is not confirmed":        func(s scene) { s.reports[5].Confirmed = false },
 		"a node is lost":                 func(s scene) { s.reports[3].Lost = quorum.List{5} },
 		"the view is joint":              func(s scene) { s.ensemble.View.New = quorum.List{1, 2, 3} },

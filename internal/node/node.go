@@ -39,6 +39,8 @@ var (
 	ErrRemoved = errors.New("this node has been removed from its cluster")
 	// ErrExcluded is the ErrRemoved of a node that a new root has never heard of.
 	ErrExcluded = fmt.Errorf("the root has been founded again, and %w", ErrRemoved)
+	// ErrWentBack means that the node must be started again; see core.Core.Disproved.
+	ErrWentBack = errors.New("a neighbour has seen this node get further than it remembers, as when a machine is resumed from a snapshot: start it again, and it catches up before it votes")
 	// ErrClosed means that the node has stopped.
 	ErrClosed = errors.New("this node is shutting down")
 )
@@ -294,6 +296,9 @@ func (n *Node) tick() {
 		n.alarm.at = mono.Never
 		n.batching.gap.Store(int64(gapFor(n.core.Queueing(), len(n.Meta().Nodes()), n.Meta().Cluster.Peers)))
 		n.unlockQuietly()
+		if n.core.Disproved() {
+			n.fail(ErrWentBack)
+		}
 		n.heartbeats.coreTicked()
 		n.follow()
 	}

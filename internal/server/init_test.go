@@ -126,7 +126,7 @@ func TestInitThatDiesAfterItsCommitIsFinishedByTheFounders(t *testing.T) {
 
 	must(t, devcluster.StartAll(devtest.Context(t), nodes...))
 	wantError(t, tutti(t, initArgs(nodes[1].Addr)...), "already initialised")
-	devtest.WithoutYes(t, func() error { return tutti(t, "recover", "--lost", "slow", "--addr", named(t, nodes[0].Addr)) })
+	must(t, tutti(t, "recover", "--lost", "slow", "--yes", "--addr", named(t, nodes[0].Addr)))
 	must(t, c.WaitServing(devtest.Context(t)))
 	for _, n := range nodes {
 		eventually(t, func() error { _, err := n.Views(t.Context()); return err })

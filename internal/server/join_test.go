@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
@@ -94,7 +95,7 @@ func TestADeadNodeThatHoldsNothingIsReplacedAtAnotherAddress(t *testing.T) {
 	}
 }
 
-// The root cannot record the dead node as down, since it is waiting for that very node.
+// The root cannot record the dead node as down, since it is waiting for that very node. It may have the only copy of a sale, so an operator decides.
 func TestADeadNodeIsReplacedElsewhereWhileTheRootWaitsForIt(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, devcluster.Config{})
@@ -105,6 +106,10 @@ func TestADeadNodeIsReplacedElsewhereWhileTheRootWaitsForIt(t *testing.T) {
 	must(t, devcluster.StartAll(devtest.Context(t), restarted...))
 	elsewhere := spareAddrs(t)[0]
 	background(t, serveArgs("n4", newData(t), elsewhere, "--join", c.Node("n0").Addr)...)
+	time.Sleep(3 * time.Second)
+	seed := named(t, c.Node("n0").Addr)
+	wantError(t, tutti(t, "recover", "--lost", "n4", "--addr", seed), "again with --yes")
+	must(t, tutti(t, "recover", "--lost", "n4", "--yes", "--addr", seed))
 	waitForNodes(t, 5, elsewhere)
 	wantSeatsSold(t, elsewhere)
 }

@@ -132,20 +132,6 @@ func Must(t testing.TB, err error) {
 	}
 }
 
-// WithoutYes repeats a "tutti recover --lost" for as long as it asks for --yes, which it does while the other nodes
-// are slow to answer. Any other error ends the test.
-func WithoutYes(t testing.TB, markLost func() error) {
-	t.Helper()
-	var err error
-	Must(t, devcluster.Until(Context(t), 50*time.Millisecond, func() error {
-		if err = markLost(); err != nil && strings.Contains(err.Error(), "again with --yes") {
-			return err
-		}
-		return nil
-	}))
-	Must(t, err)
-}
-
 // Launch is devcluster.Launch, with the binary, a temporary directory and 32 ensembles as
 // defaults. The nodes are killed with the test, which fails if any has panicked or raced, or
 // has shown a view going backwards. A failed test prints the ends of their logs.

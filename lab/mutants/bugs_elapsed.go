@@ -33,7 +33,7 @@ var elapsedBugs = []mutant{
 	{"heartbeat-from-before-the-write", "a follower goes by a heartbeat although its leader's clock has stood still since, and has then set a timer",
 		[]edit{{"protocol/ensemble", "left > s.sent+elapsed.Grain", "true"}}},
 	{"leaders-clock-on-own-odometer", "a follower reads its leader's clock by its own odometer",
-		[]edit{{"protocol/ensemble", "s.clock.At(heard.Mileage)", "s.clock.At(p.env.Mileage)"}}},
+		[]edit{{"protocol/ensemble", "left := s.clock.At(heard.Mileage)", "left := s.clock.At(p.env.Mileage)"}}},
 	{"heartbeat-has-an-old-mileage", "a heartbeat has a mileage from long before it was sent",
 		[]edit{{"protocol/core", "h.odometer.At(awake)", "h.odometer.At(awake)-1e6"}}},
 	{"proof-keeps-own-reading", "a peer that copies another's keys in order to be proven keeps its own reading",

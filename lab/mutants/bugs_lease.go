@@ -53,7 +53,7 @@ var leaseBugs = []mutant{
 	{"slow-core-loses-its-leases", "a node that is busy for a period is taken for stuck",
 		[]edit{{"protocol/core", "const stalledRounds = 24", "const stalledRounds = 8"}}},
 	{"terms-ignore-distance", "terms stay short however long the link is",
-		[]edit{{"protocol/lease", "t.timeBeat(l, b, now) l.last = b", "l.last = b"}}},
+		[]edit{{"protocol/lease", "t.timeBeat(l, b, now) l.last,", "l.last,"}}},
 	{"stalls-teach-nothing", "a node that keeps stalling is taken for dead each time",
 		[]edit{{"protocol/lease", "2*b.Sent.Sub(l.last.Sent)", "0"}}},
 	{"terms-without-margin", "a term on a long link is only as long as the last round trips needed",

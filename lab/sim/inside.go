@@ -19,6 +19,7 @@ import (
 func (w *world) checkStep(n *node) {
 	w.checkMeta(n)
 	w.checkSupport(n)
+	w.require(len(n.disk.synced) < n.syncs || !n.core.Lineage().Old(), "false veto: %v takes its disk to be old, though that has never gone back", n)
 	n.clock.saving.noteStep(n)
 	for _, l := range w.ledgers {
 		p, known := n.peer(l.id), &n.peers[l.id+1]
@@ -51,7 +52,7 @@ func (w *world) checkStep(n *node) {
 		w.checkPromise(n, l)
 		w.noteKeys(n, l)
 		w.checkCommit(n, l)
-		if n.serves(l.id) {
+		if n.serves(l.id) && !n.livesInThePast() {
 			w.checkLease(n, l)
 			w.noteLag(n, l)
 		}
@@ -67,6 +68,9 @@ func (w *world) checkMark(n *node, l *ledger) {
 	}
 	if known.mark = p.Mark; p.Mark == before || !p.Mark.NamesState() {
 		return
+	}
+	if n.pastBoot != 0 && p.Mark.Epoch.Boot == n.pastBoot {
+		return // It may have used the mark before. No other peer may believe it.
 	}
 	if p.Mark.Epoch == before.Epoch && p.Mark.Epoch.Boot == n.bootID && p.Mark.Seq < before.Seq {
 		w.reach("writes withdrawn")
@@ -91,7 +95,7 @@ func (w *world) checkMark(n *node, l *ledger) {
 
 func (w *world) checkLease(holder *node, l *ledger) {
 	for _, n := range w.nodes {
-		if n != holder && n.serves(l.id) && !w.isLeftBehind(n, holder, l) && !w.isLeftBehind(holder, n, l) {
+		if n != holder && n.serves(l.id) && !n.livesInThePast() && !w.isLeftBehind(n, holder, l) && !w.isLeftBehind(holder, n, l) {
 			w.fail("two leases overlap: %v and %v both serve ensemble %d", holder, n, l.id)
 		}
 	}

@@ -27,6 +27,11 @@ type node struct {
 	disk  disk
 	// answeredFrom is how many batches the disk had when the node last started or finished a sync.
 	answeredFrom int
+	// syncs counts those to any of its disks.
+	syncs int
+	// resumed is set if a script has taken it back with its memory. If its clock went back too, pastBoot is of that run.
+	resumed  bool
+	pastBoot quorum.Boot
 	// abandoned is the disk as it was before it was last rolled back, if it has been.
 	abandoned disk
 	// token is in the machine's memory, and is nil after a reboot.
@@ -141,6 +146,9 @@ func (n *node) zone() string {
 
 func (n *node) up() bool { return n.core != nil }
 
+// livesInThePast reports whether its clock has gone back, so that nothing is promised of its leases.
+func (n *node) livesInThePast() bool { return n.up() && n.bootID == n.pastBoot }
+
 func (n *node) awake() bool { return n.up() && !n.paused && !n.jammed }
 
 func (n *node) peer(id quorum.EnsembleID) *ensemble.Peer {
@@ -167,6 +175,7 @@ func (n *node) install(d meta.Delta) {
 	b := batch{stamp: n.highestStamp, formats: state.Cluster.Version}
 	core.Seed(&b, d)
 	n.disk.commit(b)
+	n.syncs++
 }
 
 // boot starts the node, unless it is running or cannot.
@@ -282,6 +291,10 @@ func (n *node) stepped() {
 		n.crash()
 		return
 	}
+	if n.core.Disproved() {
+		n.stopAsDisproved()
+		return
+	}
 	n.w.checkTime(n)
 	if n.needsSync() && !n.inSync && !n.jammed {
 		n.sync()
@@ -331,6 +344,7 @@ func (n *node) commit() {
 	n.syncing.stamp = n.disk.stamp
 	n.w.require(n.formats() <= n.disk.stamp, "%v saves formats of version %d before its stamp", n, n.formats())
 	n.disk.commit(*n.syncing)
+	n.syncs++
 	n.w.noteSync(n, n.syncing)
 	n.syncing = nil
 }

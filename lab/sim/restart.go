@@ -59,7 +59,7 @@ func (w *world) witnessesOf(n *node, other disk) (witnesses quorum.List) {
 	}
 	has := lineageOf(other)
 	for _, o := range w.nodes {
-		if o != n && !has.Has(lineageOf(o.disk).Seen(n.id)) {
+		if o != n && has.Lacks(o.id, lineageOf(o.disk).Seen(n.id)) {
 			witnesses = append(witnesses, o.id)
 		}
 	}
@@ -104,6 +104,16 @@ func (n *node) forgetProofs() {
 	for i := range n.peers {
 		n.peers[i].proof = proof{}
 	}
+}
+
+// stopAsDisproved does what a node and its supervisor do.
+func (n *node) stopAsDisproved() {
+	n.w.note(n, "disproved node stops")
+	n.crash()
+	if n.resumed {
+		n.forgetProofs()
+	}
+	n.w.after(n.w.lease, n.boot)
 }
 
 // findToken returns what the node's runtime directory holds.

@@ -205,8 +205,8 @@ func (w *world) describe() {
 		for _, n := range w.nodes {
 			if p := n.peer(l.id); p != nil {
 				s := p.Status()
-				w.say(n, "  view %d promised %v mark %v keys=%d leader %v leading=%t serving=%t proven=%t behind %d waiting for %d",
-					p.View, p.Promised, p.Mark, s.Keys, s.Leader, s.Leading, s.Serving, s.Proven, s.Behind, s.WaitingFor)
+				w.say(n, "  view %d promised %v mark %v keys=%d leader %v leading=%t serving=%t proven=%t vetoed=%t rolled back=%t behind %d waiting for %d",
+					p.View, p.Promised, p.Mark, s.Keys, s.Leader, s.Leading, s.Serving, s.Proven, s.Old, n.peers[l.id+1].rolledBack, s.Behind, s.WaitingFor)
 			}
 		}
 	}

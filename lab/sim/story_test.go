@@ -59,16 +59,20 @@ func onStage(t *testing.T, actors, peers int, script func(s *story, cast []*node
 func onStageWith(t *testing.T, p params, peers int, script func(s *story, cast []*node)) {
 	t.Helper()
 	tell(t, p, func(s *story) {
-		s.settle()
-		cast := s.nodesWhere(func(n *node) bool { return n != s.root() })
-		s.move(0, cast[:peers]...)
-		s.move(1, cast[:peers]...)
-		s.crown(cast[0])
-		s.write(cast[0], 1)
-		s.pass(s.lease)
-		script(s, cast)
+		script(s, s.setStage(peers))
 		s.recoverAndAudit()
 	})
+}
+
+func (s *story) setStage(peers int) (cast []*node) {
+	s.settle()
+	cast = s.nodesWhere(func(n *node) bool { return n != s.root() })
+	s.move(0, cast[:peers]...)
+	s.move(1, cast[:peers]...)
+	s.crown(cast[0])
+	s.write(cast[0], 1)
+	s.pass(s.lease)
+	return cast
 }
 
 func (s *story) root() *node { return s.node(s.latest.Ensemble(quorum.Root).View.Old[0]) }

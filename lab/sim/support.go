@@ -14,7 +14,7 @@ import (
 func (w *world) checkSupport(giver *node) {
 	beliefs, now := giver.core.Heart().Beliefs(), giver.clock.peek()
 	for _, taker := range w.nodes {
-		if taker == giver {
+		if taker == giver || taker.livesInThePast() {
 			continue
 		}
 		given := beliefs.Neighbour(taker.id)
@@ -87,7 +87,7 @@ func (w *world) whoCountsOnIn(epoch quorum.Epoch, follower *node, id quorum.Ense
 	}
 	leader := w.node(epoch.Node)
 	lead := leader.peer(id)
-	if lead == nil || lead.Promised != epoch || !lead.CountsOn(follower.id, leader.clock.peek()) {
+	if lead == nil || leader.livesInThePast() || lead.Promised != epoch || !lead.CountsOn(follower.id, leader.clock.peek()) {
 		return nil
 	}
 	return leader

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/root"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
@@ -223,6 +226,183 @@ func TestLimitAMajorityWithAnOldDiskThatNobodyNoticesLosesASale(t *testing.T) {
 		s.mend(missed)
 		bootAll(cast[3:]...)
 		s.goBack(cast[2], syncs)
+		if s.within(s.leases(3*majorityLeases), s.served) {
+			if _, sold := s.leader(0).peer(0).Keys.Get(keyName(0)); !sold {
+				failure = errors.New("the ensemble serves, and the sold seat is free")
+			}
+		}
+	})
+	knownbug.Limit(t, failure)
+}
+
+// restartAll takes some nodes through power cuts, after each of which they serve.
+func (s *story) restartAll(times int, nodes []*node) {
+	for range times {
+		s.powerCut(nodes)
+		s.settle()
+	}
+}
+
+// The old disk names runs of its neighbours that those have long forgotten.
+func TestAnOldDiskCondemnsNoGoodOne(t *testing.T) {
+	t.Parallel()
+	for _, p := range []params{withResume(5), withMajority()} {
+		onStageWith(t, p, 5, func(s *story, cast []*node) {
+			s.restartAll(2, cast)
+			s.pass(s.leases(4))
+			takeBack := s.sellOnThree(cast, cast[0])
+			s.cuts = nil
+			s.restartAll(12, cast)
+			s.powerCut(cast, cast...)
+			takeBack()
+			bootAll(cast[:4]...)
+			s.require(s.within(s.leases(majorityLeases+6), s.served), "three good disks do not resume")
+		})
+	}
+}
+
+// A new neighbour hears C, and C does not hear of that until it has forgotten the run.
+func TestANodeIsNotBlamedForARunThatItDidNotKnowWasSeen(t *testing.T) {
+	t.Parallel()
+	onStage(t, 4, 3, func(s *story, cast []*node) {
+		stranger := cast[3]
+		deaf := s.drop(all(heartbeats, from(stranger), to(cast[2])))
+		s.move(1, cast[2], cast[1], stranger)
+		s.pass(s.leases(4))
+		apart := s.drop(between(stranger, cast[2]))
+		s.mend(deaf)
+		for range 12 {
+			s.powerCut(cast[2:3])
+			s.pass(s.leases(6))
+		}
+		s.mend(apart)
+	})
+}
+
+// The neighbours hear C before they have ticked, and are then cut off from it.
+func TestAFirstHeartbeatHasItsSendersEvidence(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, withMajority(), 5, func(s *story, cast []*node) {
+		old := cast[2]
+		takeBack := s.sellOnThree(cast, old)
+		s.powerCut(cast, cast...)
+		takeBack()
+		s.drop(all(heartbeats, between(s.root(), old)))
+		bootAll(cast[2:]...)
+		cast[3].jam(s.leases(4))
+		cast[4].jam(s.leases(4))
+		s.pass(s.leases(2))
+		s.require(old.core.Lineage().Heard(cast[3].id), "the story needs heartbeats")
+		s.require(old.core.Status().OldDisk, "a neighbour has had its say without its evidence")
+	})
+}
+
+// takeMostBack leaves a sale on none of five disks. The three that had it are known to be old. It returns their good ones.
+func (s *story) takeMostBack(cast []*node) (good []disk) {
+	takeBack := s.sellOnThree(cast, cast[:3]...)
+	s.powerCut(cast, cast...)
+	for _, n := range cast[:3] {
+		good = append(good, n.disk)
+	}
+	takeBack()
+	s.ledger(0).forgiven, s.ledger(1).forgiven = true, true
+	bootAll(cast...)
+	s.never(40, "disks that are known to be old elect a leader", s.served)
+	return good
+}
+
+func TestOldDisksElectNobodyUntilTheirDataIsGivenUp(t *testing.T) {
+	t.Parallel()
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		s.takeMostBack(cast)
+		s.order(root.Census{OldDisks: ids(cast[:3]...)}.AcceptLoss([]quorum.EnsembleID{0, 1}, s.second()))
+		s.await("it is founded again", func() bool { return s.view().Generation > 0 && !s.view().Founding() })
+		s.require(s.latest.Ensemble(0).Closed, "the ensemble is open")
+		s.order(root.Open(s.latest.Generation()))
+		s.await("the disks count as good", func() bool {
+			return !slices.ContainsFunc(cast, func(n *node) bool { return n.core.Status().OldDisk })
+		})
+	})
+}
+
+func TestGoodDisksThatArePutBackAfterOldOnesLoseNothing(t *testing.T) {
+	t.Parallel()
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		good := s.takeMostBack(cast)
+		s.powerCut(cast[:3], cast...)
+		for i, d := range good {
+			cast[i].disk = d
+		}
+		s.ledger(0).forgiven, s.ledger(1).forgiven = false, false
+		bootAll(cast...)
+		s.awaitLeader()
+	})
+}
+
+// A move from C to N has ended, and only A and N know. Their disks go back to before that, and before a sale.
+func TestOldDisksDoNotPassAnEndedMoveOffAsUnfinished(t *testing.T) {
+	t.Parallel()
+	onStage(t, 4, 3, func(s *story, cast []*node) {
+		a, b, c, n := cast[0], cast[1], cast[2], cast[3]
+		report := s.hold(all(reports, from(a)))
+		s.order(moveTo(0, ids(a, b, n)))
+		s.pass(s.leases(4))
+		syncs := []int{len(a.disk.synced), len(n.disk.synced)}
+		s.drop(all(news, to(b, c)))
+		missed := s.drop(all(messages, to(b, c)))
+		s.mend(report)
+		s.await("the move has ended", func() bool { return !a.peer(0).View.Changing() && a.serves(0) })
+		s.write(a, 0)
+		s.pass(s.leases(4))
+		s.powerCut(cast, a, n)
+		s.drop(news)
+		s.mend(missed)
+		good := []disk{a.disk, n.disk}
+		s.goBack(a, syncs[0])
+		s.goBack(n, syncs[1])
+		s.never(40, "the ensemble serves without the sale", s.served)
+		s.powerCut(cast, cast...)
+		a.disk, n.disk = good[0], good[1]
+	})
+}
+
+// C has been proven in one ensemble and not in the other, so its disk still counts as old.
+func TestAPeerThatHasBeenProvenSinceIsNotOld(t *testing.T) {
+	t.Parallel()
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		c := cast[2]
+		takeBack := s.sellOnThree(cast, c)
+		c.crash()
+		takeBack()
+		s.drop(all(to(c), func(_ *packet, m *ensemble.Message) bool { return isOf(m, 1) }))
+		c.boot()
+		s.await("it is proven", func() bool { return c.core.Status().OldDisk && c.peer(0).Proven() && c.settled() })
+		s.powerCut(cast[2:3])
+		s.require(!c.peer(0).Status().Old && c.peer(1).Status().Old, "the wrong peers count as old")
+	})
+}
+
+// The disks of D and E hang, and so keep neither the sale nor what they have heard of C. With C's copy, they
+// hold just what they would if the power had failed before the sale, when the setting promises to resume.
+func TestLimitNeighboursWhoseDisksHungDoNotNoticeAnOldOne(t *testing.T) {
+	t.Parallel()
+	var failure error
+	tell(t, withMajority(), func(s *story) {
+		cast := s.setStage(5)
+		s.pass(s.leases(6))
+		s.drop(between(cast[2], s.root()))
+		var syncs []int
+		for _, n := range cast {
+			syncs = append(syncs, len(n.disk.synced))
+		}
+		cast[3].stalledUntil, cast[4].stalledUntil = s.now+time.Hour, s.now+time.Hour
+		s.write(cast[0], 0)
+		s.pass(s.leases(20))
+		cast[3].syncing, cast[4].syncing = nil, nil
+		s.powerCut(cast, cast...)
+		s.require(len(cast[3].disk.synced) == syncs[3] && len(cast[4].disk.synced) == syncs[4], "the story needs disks that saved nothing")
+		bootAll(cast[3:]...)
+		s.goBack(cast[2], syncs[2])
 		if s.within(s.leases(3*majorityLeases), s.served) {
 			if _, sold := s.leader(0).peer(0).Keys.Get(keyName(0)); !sold {
 				failure = errors.New("the ensemble serves, and the sold seat is free")

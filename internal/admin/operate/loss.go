@@ -119,7 +119,17 @@ They may not have heard that a password was revoked, so named users lose all of 
 		}
 	}
 	slices.Sort(gone)
+	gone = slices.Compact(gone)
+	for _, n := range s.Nodes {
+		if n.OldDisk {
+			p.say("The disk of %s is an old copy, and counts as lost. If its newer one still exists, start it on that instead.", n.Name)
+			gone = slices.DeleteFunc(gone, func(name string) bool { return name == n.Name })
+		}
+	}
+	if len(gone) == 0 {
+		return
+	}
 	p.say(`First make sure, at the machines themselves, that each of %s is switched off or wiped.
 One that is only paused, or out of reach, may still be selling the same seats.
-`, strings.Join(slices.Compact(gone), ", "))
+`, strings.Join(gone, ", "))
 }

@@ -188,13 +188,8 @@ func TestPowerCutWithOneMachineGone(t *testing.T) {
 		}
 	}
 	c.fails("recover --accept-data-loss --yes", "nothing to give up")
-	devtest.WithoutYes(t, func() error {
-		out, err := c.Admin(devtest.Context(t), "recover", "--lost", "n0")
-		if err == nil && !strings.Contains(out, "n0 is lost") {
-			t.Errorf("recover says: %s", out)
-		}
-		return err
-	})
+	c.fails("recover --lost n0", "again with --yes")
+	c.succeeds("recover --lost n0 --yes", "n0 is lost")
 	c.wantSold("seat", sold)
 	c.succeeds("recover --lost n0", "n0 is lost")
 }

@@ -178,11 +178,11 @@ func New(cfg Config, image *Image) (*Core, error) {
 	cfg.Logbook = cmp.Or(cfg.Logbook, new(Logbook))
 	now := cfg.Clock.Now()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1)}
+	c.lineage = newLineageKeeper(c, image.lineage)
 	c.pulse = newPulse(c, state.Cluster.Lease)
 	c.Cuts = newCuts(c)
 	c.Syncs.core, c.reporter.core, c.witness.core, c.clocks.core = c, c, c, c
 	c.Odometer = odometer{core: c, Odometer: resumeOdometer(&cfg, image)}
-	c.lineage = newLineageKeeper(c, image.lineage)
 	c.hasher = table.NewHasher(state.Cluster.Secret)
 	c.whole.Commons = &ensemble.Commons{
 		Repairs: ensemble.Throttle{PerSecond: repairBytesPerSecond},
@@ -198,6 +198,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 		ResumeAfter:  state.Cluster.ResumeAfter,
 		TrustsDisks:  state.Cluster.ResumeWithMajority,
 		Lineage:      c.lineage.book,
+		DatesProofs:  func() bool { return cfg.Gate.InUse() >= compat.V4 },
 		RepairLimits: cmp.Or(cfg.RepairLimits, repair.DefaultLimits),
 		DiskLags:     cfg.DiskLags,
 		Hub:          cfg.Hub,
@@ -230,7 +231,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 			stillProven++
 		}
 	}
-	if stillProven > 0 {
+	if c.lineage.byToken = stillProven > 0; c.lineage.byToken {
 		cfg.Log.Info("the runtime directory shows that the disk is current", "peers_still_proven", stillProven)
 	}
 	c.hostFounder(state)

@@ -49,6 +49,7 @@ type heardNote struct {
 	at        mono.Time
 	milestone ensemble.Milestone
 	lineage   lineage.Note
+	finding   lineage.Finding
 	health.Note
 }
 
@@ -67,7 +68,7 @@ func (d *desk) leaveNote(n heardNote) {
 		d.tray.notes = append(d.tray.notes, n)
 	}
 	// Other notes can wait for the next round, so that an idle node ticks once for all its neighbours.
-	if n.Short || n.Accuses {
+	if n.Short || n.Accuses || n.finding != lineage.NothingNew {
 		d.forCore.Store(true)
 	}
 }

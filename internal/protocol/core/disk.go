@@ -26,6 +26,7 @@ type Disk interface {
 //	d  the odometer, if the oscillator has no name
 //	D  the odometer and a waypoint
 //	h  how far this disk and those of the neighbours have got; see package lineage
+//	H  that, and how far an old disk had got
 //	l  the lost nodes
 //	m  a record of the metadata
 //	r  the metadata's revision
@@ -42,6 +43,7 @@ type Disk interface {
 //	O  there are no originals
 //	p  a key has no original
 //	s  the standing: promised and view
+//	S  that, and when the peer was last proven
 //	w  a write: all that m says but the mark's epoch, and then what k says
 //
 // Originals exist only during a repair. The keys' records then hold the peer's draft, and with the
@@ -56,6 +58,7 @@ const (
 	odometerTag = 'd'
 	waypointTag = 'D'
 	lineageTag  = 'h'
+	lackedTag   = 'H'
 	lostTag     = 'l'
 	recordTag   = 'm'
 	revisionTag = 'r'
@@ -70,6 +73,7 @@ const (
 	noOriginalsTag = 'O'
 	noOriginalTag  = 'p'
 	standingTag    = 's'
+	provenTag      = 'S'
 	writeTag       = 'w'
 )
 
@@ -112,7 +116,10 @@ func (r *recorder) lost(lost quorum.List) int {
 }
 
 func (r *recorder) lineage(rec lineage.Record) int {
-	return r.save(ownPartition, rec.Append(r.start(lineageTag)))
+	if rec.Lacked == 0 {
+		return r.save(ownPartition, rec.Append(r.start(lineageTag)))
+	}
+	return r.save(ownPartition, codec.AppendUint(rec.Append(r.start(lackedTag)), rec.Lacked))
 }
 
 func (r *recorder) stamp(stamp uint64) int {
@@ -135,7 +142,10 @@ func (r *recorder) meta(records []meta.Record, revision meta.Revision) (bytes in
 }
 
 func (r *recorder) standing(id quorum.EnsembleID, d *ensemble.Durable) int {
-	return r.save(partitionOf(id), d.View.Append(d.Promised.Append(r.start(standingTag))))
+	if d.ProvenAt == 0 {
+		return r.save(partitionOf(id), d.View.Append(d.Promised.Append(r.start(standingTag))))
+	}
+	return r.save(partitionOf(id), codec.AppendUint(d.View.Append(d.Promised.Append(r.start(provenTag))), d.ProvenAt))
 }
 
 func (r *recorder) mark(id quorum.EnsembleID, d *ensemble.Durable) int {

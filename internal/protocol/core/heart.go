@@ -44,6 +44,7 @@ type Heart struct {
 	// heardRoster takes the roster's version from a heartbeat, before that can renew any lease.
 	heardRoster func(now mono.Time, version uint64)
 	echoes      health.Echoes
+	voice       lineage.Voice
 	buf         []byte
 
 	desk desk
@@ -74,10 +75,13 @@ func (h *Heart) Receive(from quorum.NodeID, payload []byte) error {
 		case tagBeat:
 			b, roster, mileage := lease.ReadBeat(&r), r.Uint(), elapsed.Mileage(r.Int())
 			if disks, note := lineage.ReadNote(&r), health.ReadNote(&r); r.Err() == nil {
-				h.heardRoster(now, roster)
-				h.table.Receive(now, from, b)
-				h.echoes.Hold(now, from, note.Stamp)
-				h.desk.leaveNote(heardNote{from, now, ensemble.Milestone{Boot: b.Boot, Mileage: mileage, Arrived: h.mileage()}, disks, note})
+				finding := h.voice.Hear(h.said.lineage, from, disks)
+				if finding == lineage.NothingNew {
+					h.heardRoster(now, roster)
+					h.table.Receive(now, from, b)
+					h.echoes.Hold(now, from, note.Stamp)
+				}
+				h.desk.leaveNote(heardNote{from, now, ensemble.Milestone{Boot: b.Boot, Mileage: mileage, Arrived: h.mileage()}, disks, finding, note})
 			}
 		case tagUrgent:
 			if messages := r.Bytes(); r.Err() == nil {
@@ -145,7 +149,7 @@ func (h *Heart) send(to quorum.NodeID, b lease.Beat) {
 	note.Hoard, _ = h.hoard.Load().(room.Hoard)
 	note.Short = note.Headroom < health.ShortBelow
 	h.buf = codec.AppendUint(b.Append(append(h.buf[:0], tagBeat)), h.said.roster)
-	h.buf = note.Append(h.said.lineage.For(to).Append(codec.AppendInt(h.buf, h.mileage())))
+	h.buf = note.Append(h.voice.Tell(h.said.lineage, to).Append(codec.AppendInt(h.buf, h.mileage())))
 	if len(h.said.stalls) > 0 {
 		h.buf = appendUrgent(h.buf, h.said.stalls)
 	}

@@ -110,6 +110,9 @@ func (im *Image) loadOwn(tag byte, r *codec.Reader) {
 		}
 	case lineageTag:
 		im.lineage = lineage.ReadRecord(r)
+	case lackedTag:
+		im.lineage = lineage.ReadRecord(r)
+		im.lineage.Lacked = r.Uint()
 	case stampTag:
 		im.stamp = r.Fixed()
 	case inUseTag:
@@ -157,6 +160,8 @@ func (p *peerImage) load(tag byte, r *codec.Reader) {
 		p.loadProgress(r)
 	case standingTag:
 		p.Promised, p.View = quorum.ReadEpoch(r), quorum.ReadView(r)
+	case provenTag:
+		p.Promised, p.View, p.ProvenAt = quorum.ReadEpoch(r), quorum.ReadView(r), r.Uint()
 	default:
 		r.Require(false)
 	}

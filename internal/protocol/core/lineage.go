@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/lineage"
@@ -20,17 +21,43 @@ type lineageKeeper struct {
 	saveAt mono.Time
 	// progress rises whenever the node saves a peer's record or new metadata. This is its value at the last save.
 	progress uint64
+	// byToken is set if the run began with proven peers.
+	byToken bool
+	// disproved is set once a neighbour has shown that the peers' proofs are worthless, and over once that is on the disk.
+	disproved bool
+	over      atomic.Bool
 }
+
+// Disproved reports whether the node must stop, because a neighbour has shown that its peers count as proven although they
+// may lack writes. Only a new boot is rid of all that rests on that. Any goroutine may call it.
+func (c *Core) Disproved() bool { return c.lineage.over.Load() }
+
+// Lineage returns what the node knows of its disk's past, for checkers to look at.
+func (c *Core) Lineage() *lineage.Book { return c.lineage.book }
 
 func newLineageKeeper(c *Core, disk lineage.Record) lineageKeeper {
-	return lineageKeeper{core: c, book: lineage.Open(disk, c.cfg.Boot), saved: disk, notes: lineage.Notes{Record: disk}}
+	return lineageKeeper{core: c, book: lineage.Open(disk, c.cfg.Boot, int64(c.cfg.Clock.Read().System/1e3)), saved: disk, notes: lineage.Notes{Record: disk}}
 }
 
-func (k *lineageKeeper) hear(from quorum.NodeID, n lineage.Note) {
-	if k.book.Hear(from, n) {
-		k.core.cfg.Log.Warn("this node's disk seems to be an old copy: a neighbour has seen it get further than it remembers, so it counts for less until it has caught up", "neighbour", from)
-		k.saveAt = 0
+func (k *lineageKeeper) hear(from quorum.NodeID, n lineage.Note, finding lineage.Finding) {
+	wasOld := k.book.Old()
+	if k.book.Hear(from, n); finding == lineage.NothingNew {
+		return
 	}
+	if !k.disproved && (finding == lineage.OldMemory || k.tokenWasWrong(n.Seen)) {
+		k.disproved = true
+		k.core.cfg.Token.Forget()
+		k.book.Condemn(max(n.Seen.Step, k.book.Step()))
+	}
+	if k.saveAt = 0; k.book.Old() && !wasOld {
+		k.core.cfg.Log.Warn("this node's disk seems to be an old copy: a neighbour has seen it get further than it remembers, so it counts as an empty one until it has caught up", "neighbour", from)
+	}
+}
+
+// tokenWasWrong reports whether a peer has kept its proof from before a position that the disk lacks.
+func (k *lineageKeeper) tokenWasWrong(lacked lineage.Position) bool {
+	void := func(h *hosted) bool { return h.Proven() && h.ProvenAt <= lacked.Step }
+	return k.byToken && lacked.Ordered() && k.core.env.DatesProofs() && slices.ContainsFunc(k.core.hosted, void)
 }
 
 func (k *lineageKeeper) tick() {
@@ -46,6 +73,9 @@ func (k *lineageKeeper) tick() {
 		k.progress = progress
 		k.book.Advance()
 	}
+	if slices.ContainsFunc(c.hosted, (*hosted).Proven) {
+		k.book.Count()
+	}
 	if k.book.Old() && k.hasCaughtUp() {
 		c.cfg.Log.Info("this node has caught up, and its disk no longer counts as old")
 		k.book.CaughtUp()
@@ -58,9 +88,16 @@ func (k *lineageKeeper) tick() {
 		n := c.Meta().Node(id)
 		return n == nil || n.State == meta.Removed
 	})
-	k.saved = notes.Record
+	if k.saved = notes.Record; !c.env.DatesProofs() {
+		k.saved.Lacked = 0
+	}
 	c.home.open.saved += c.home.records.lineage(k.saved)
-	c.home.afterSync(func() { k.notes = notes })
+	if k.disproved {
+		// The heartbeats never learn of this verdict, so they go on ignoring whoever has the evidence.
+		c.home.afterSync(func() { k.over.Store(true) })
+	} else {
+		c.home.afterSync(func() { k.notes = notes })
+	}
 }
 
 // hasCaughtUp reports whether every peer's proof is on the disk. Old metadata might not know all the peers.

@@ -22,6 +22,8 @@ type pulse struct {
 func newPulse(c *Core, period time.Duration) pulse {
 	h := &Heart{cfg: &c.cfg, odometer: &c.Odometer.Odometer, table: lease.New(c.cfg.Boot, period), echoes: health.NewEchoes(period),
 		heardRoster: func(now mono.Time, version uint64) { c.wall.HeardRoster(now, version, c.Confirmed()) }}
+	// Even a heartbeat from before the first tick has this node's say on its neighbour's disk.
+	h.said.lineage = c.lineage.notes
 	h.desk.publish(h.table.Snapshot())
 	return pulse{core: c, heart: h, regroup: true}
 }
@@ -40,7 +42,7 @@ func (p *pulse) listen(beliefs *lease.Snapshot) (changed bool) {
 		c.env.NoteHeadroom(n.from, n.Short, n.Headroom, n.Sharers)
 		c.env.Budgets.NoteFill(n.from, n.Replies, n.Hoard)
 		changed = c.env.NoteMilestone(n.from, n.milestone) || changed
-		c.lineage.hear(n.from, n.lineage)
+		c.lineage.hear(n.from, n.lineage, n.finding)
 		c.monitor.onNote(n)
 	}
 	for _, m := range p.tray.messages {

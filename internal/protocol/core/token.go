@@ -77,7 +77,7 @@ func (c *Core) noteProof(h *hosted) {
 	}
 	changes := h.proofChanges
 	c.LaneOf(h.id).afterSync(func() {
-		if h.proofChanges == changes {
+		if h.proofChanges == changes && !c.lineage.disproved {
 			word.Or(mask)
 		}
 	})

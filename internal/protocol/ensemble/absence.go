@@ -77,18 +77,21 @@ func (a *absence) resumesIn(env *Env) (wait time.Duration, limited bool) {
 type Consent struct {
 	// Excuses lets the election do without one member.
 	Excuses bool
-	// Old is set if the voter is unproven, and its disk is known to be an old copy.
+	// Old is set if the voter is unproven, and its disk is known to have gone back since it last was.
 	Old bool
-	// Trusts lets a majority resume. An unproven voter says so only once a quorum have had their say on its disk.
+	// Trusts lets a majority resume. An unproven voter says so only once a quorum have had their say on its
+	// disk, and none has objected since it caught up.
 	Trusts bool
 }
 
 func (p *Peer) consent() Consent {
 	env := p.env
 	heard := func(_ int, id quorum.NodeID) bool { return id == env.Self || env.Lineage.Heard(id) }
-	return Consent{Excuses: env.ResumeAfter > 0, Old: !p.proven && env.Lineage.Old(),
-		Trusts: env.TrustsDisks && (p.proven || p.rule.Met(p.membersWhere(heard)))}
+	return Consent{Excuses: env.ResumeAfter > 0, Old: p.hasOldDisk(),
+		Trusts: env.TrustsDisks && (p.proven || !env.Lineage.Old() && p.rule.Met(p.membersWhere(heard)))}
 }
+
+func (p *Peer) hasOldDisk() bool { return !p.proven && p.env.Lineage.OldFor(p.ProvenAt) }
 
 func (c Consent) append(b []byte) []byte {
 	return codec.AppendBool(codec.AppendBool(codec.AppendBool(b, c.Excuses), c.Old), c.Trusts)

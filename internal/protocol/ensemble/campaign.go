@@ -262,6 +262,14 @@ func (c *campaign) closeRound(round uint64) {
 	if !c.elects(ballots, func(b ballot) bool { return b.firstRound <= round && b.confirmed >= round }) {
 		return
 	}
+	// The good disks have every committed write. An old one that went back with its memory may have others under the same marks.
+	old := c.votes(ballots, func(ballot) bool { return true }).Old
+	for i, id := range c.peer.members {
+		if b := ballots[id]; old.Has(i) && !c.peer.View.Founding() {
+			b.mark = Mark{}
+			ballots[id] = b
+		}
+	}
 	c.ballots = ballots
 	c.closed = round
 	c.dropLatePromises()
@@ -362,6 +370,9 @@ func (c *campaign) votes(ballots map[quorum.NodeID]ballot, counts func(ballot) b
 		if b.consent.Trusts && waitIsOver {
 			v.Trusting = v.Trusting.With(i)
 		}
+	}
+	if !env.DatesProofs() && p.rule.Absent(v.Given|v.Lost) == 0 {
+		v.Old = 0 // A disk may be blamed wrongly until then, and nobody else is left to wait for.
 	}
 	return v
 }

@@ -38,7 +38,7 @@ type Effects interface {
 	// SignFor is Acknowledge for a write, by a peer that is proven and has the write's view.
 	SignFor(m *WriteMessage, generation lease.Generation)
 
-	// SaveStanding saves a peer's Promised and View.
+	// SaveStanding saves a peer's Promised, View and ProvenAt.
 	SaveStanding(id quorum.EnsembleID, d *Durable)
 	// SaveMark notes that a peer's Mark or Clock has changed.
 	SaveMark(id quorum.EnsembleID)
@@ -145,6 +145,8 @@ type Host struct {
 	// TrustsDisks is meta.Cluster.ResumeWithMajority, and Lineage knows what the neighbours say of this node's disk.
 	TrustsDisks bool
 	Lineage     *lineage.Book
+	// DatesProofs reports whether the cluster's version has Durable.ProvenAt.
+	DatesProofs func() bool
 	// Still is zero except while the node takes part in a cut.
 	Still Stillness
 

@@ -67,6 +67,9 @@ func (p *Peer) onRequest(from quorum.NodeID, m *Message) {
 	case m.Kind == Fetch && m.Epoch.IsZero():
 		p.onFetch(from, m)
 	case !p.heeds(from, m.Epoch, m.View.Version):
+	case p.env.Leases.Unheard(from, p.env.Now):
+		// Such a node asks nothing, unless it has been resumed from a snapshot with the clock of that time.
+		// It then counts on its old lease and proof, until a heartbeat tells it otherwise.
 	case m.Kind == Prepare:
 		p.onPrepare(m.Epoch, m.View.Version)
 	case m.Kind == Confirm && m.Epoch == p.Promised:

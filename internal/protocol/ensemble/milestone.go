@@ -40,6 +40,9 @@ func (e *Env) NoteMilestone(from quorum.NodeID, m Milestone) (gains bool) {
 		e.Milestones.of = map[quorum.NodeID]lastMilestone{}
 	}
 	last, ahead := e.Milestones.of[from], m.Mileage-m.Arrived
+	if last.Boot == m.Boot && m.Mileage < last.Mileage {
+		return false
+	}
 	worst := min(last.worst, last.Mileage-m.Arrived)
 	if gains = last.Boot == m.Boot && int64(ahead-worst) > e.worthSaving().Microseconds(); gains || last.Boot != m.Boot {
 		worst = ahead
@@ -63,6 +66,16 @@ func (s *sealer) noteSeal(m *Message) {
 		*s = sealer{epoch: m.Epoch, clock: m.LeadersClock}
 	}
 	s.sent = max(s.sent, m.Elapsed)
+}
+
+// isFromThePast reports whether a write is dated before the last heartbeat of a leader that has long been silent. If that leader
+// has been resumed from a snapshot with the clock of that time, it may have given the same seq to another write since.
+func (s *sealer) isFromThePast(p *Peer, m *WriteMessage) bool {
+	if m.Epoch != s.epoch || !p.env.Leases.Unheard(m.Epoch.Node, p.env.Now) {
+		return false
+	}
+	heard := p.env.Milestones.of[m.Epoch.Node]
+	return heard.Boot == m.Epoch.Boot && m.Elapsed < s.clock.At(heard.Mileage)
 }
 
 // freshened returns a copy of the clock of the leader that made this peer's mark, or a better one from that leader's last heartbeat.

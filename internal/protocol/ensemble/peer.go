@@ -35,6 +35,8 @@ type Durable struct {
 	View  quorum.View
 	// Keys is the state that Mark names. Under a zero or hollow Mark it is at most an unfinished copy.
 	Keys table.Table
+	// ProvenAt is the disk's lineage.Book.Step when the peer last became proven, or zero.
+	ProvenAt uint64
 }
 
 // Peer is one node's part in one ensemble.
@@ -104,7 +106,10 @@ func (p *Peer) Proven() bool { return p.proven }
 func (p *Peer) setProven(proven bool) {
 	p.vouchedAt = Mark{}
 	if p.proven != proven {
-		p.proven = proven
+		if p.proven = proven; proven && p.env.DatesProofs() {
+			p.ProvenAt = p.env.Lineage.Step()
+			p.env.SaveStanding(p.id, &p.Durable)
+		}
 		p.env.Notify(p.id, ProofChanged)
 	}
 }

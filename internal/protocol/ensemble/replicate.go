@@ -105,7 +105,7 @@ func (p *Peer) ReceiveWrite(from quorum.NodeID, m *WriteMessage) mono.Time {
 		return mono.Never
 	}
 	followed := m.Epoch == p.leader
-	if p.heeds(from, m.Epoch, m.View) {
+	if p.heeds(from, m.Epoch, m.View) && !p.sealer.isFromThePast(p, m) {
 		p.onWrite(m)
 	}
 	// The steady flow of writes changes nothing that Tick acts on at once.

@@ -18,8 +18,10 @@ type Status struct {
 	// Leading means that a quorum is sealed, and Serving that clients are answered too.
 	Leading, Serving bool
 	Proven, Marked   bool
-	Seq              table.Seq
-	Keys, Bytes      int
+	// Old is as in Consent.
+	Old         bool
+	Seq         table.Seq
+	Keys, Bytes int
 	// Reads and Writes count what it has done as leader since the node started.
 	Reads, Writes uint64
 
@@ -61,7 +63,7 @@ func (d Debts) Unpaid(behind quorum.List, later Debts) Debts {
 // Status describes the peer.
 func (p *Peer) Status() Status {
 	env := p.env
-	s := Status{ID: p.id, View: p.View, Serving: p.serving(env.Now), Proven: p.proven && p.Mark != hollow, Marked: !p.Mark.IsZero(),
+	s := Status{ID: p.id, View: p.View, Serving: p.serving(env.Now), Proven: p.proven && p.Mark != hollow, Marked: !p.Mark.IsZero(), Old: p.hasOldDisk(),
 		Seq: p.Mark.Seq, Keys: p.Keys.ClientKeys(), Bytes: p.Keys.Bytes(), Reads: p.reads, Writes: p.writes}
 	switch l := p.lead; {
 	case l != nil:

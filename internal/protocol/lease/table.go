@@ -57,6 +57,8 @@ type link struct {
 	owed bool // a heartbeat is due at once
 
 	last Beat
+	// rewound is set if a long silence has ended in an earlier heartbeat than last. Its signs of life are from the past too.
+	rewound bool
 	// heardAt is when last was read, and signAt when there was any later sign of life.
 	heardAt, signAt mono.Time
 	// readAt is the time of the last NoteRead, and unreadAt that of the last Sense to find a heartbeat unread.
@@ -120,13 +122,15 @@ func (t *Table) Receive(now mono.Time, from quorum.NodeID, b Beat) {
 	t.prolong(now)
 	l := t.link(now, from)
 	if b.Boot == l.last.Boot && b.Sent <= l.last.Sent {
+		l.rewound = l.rewound || now >= l.heardAt.Add(t.period)
+		t.observe(l, now)
 		return
 	}
 	if !t.hears(l, now) || b.Boot != l.last.Boot {
 		t.owe(l)
 	}
 	t.timeBeat(l, b, now)
-	l.last = b
+	l.last, l.rewound = b, false
 	l.heardAt, t.heardAt = now, now
 
 	if l.deservesSupport(b, now) {
@@ -220,13 +224,16 @@ func (t *Table) link(now mono.Time, id quorum.NodeID) *link {
 func (t *Table) owe(l *link) { l.owed, t.due = true, 0 }
 
 func (t *Table) hears(l *link, now mono.Time) bool {
-	return l.heardAt != 0 && now < max(l.heardAt, l.signAt).Add(t.period)
+	return l.heardAt != 0 && !l.rewound && now < max(l.heardAt, l.signAt).Add(t.period)
 }
 
 func (t *Table) fadesAt(l *link) mono.Time { return l.supportUntil.Add(-t.interval()) }
 
 func (t *Table) observe(l *link, now mono.Time) {
-	up := t.hears(l, now) && l.last.Hears && !l.last.Health.Stalled
+	if heard := t.hears(l, now); heard != l.heard {
+		l.heard, t.changed = heard, true
+	}
+	up := l.heard && l.last.Hears && !l.last.Health.Stalled
 	overdue := up && now >= l.supportUntil && l.askedAt == l.heardAt
 	belief := Neighbour{Up: up, Overdue: overdue, Fit: up && !overdue && l.last.Health.Fit,
 		Aside: up && l.last.Health.Aside, Supported: now < l.supportUntil, Count: l.echo.Count, Boot: l.last.Boot, Grant: l.grants.current(now)}

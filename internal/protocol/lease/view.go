@@ -32,6 +32,8 @@ type believed struct {
 	wanted bool // by this node; otherwise the link lasts while the other side wants it
 	since  mono.Time
 
+	// heard is set while its heartbeats arrive, and are later than those before.
+	heard    bool
 	belief   Neighbour
 	fitSince mono.Time
 	// lapsedAt is when support last ran out, or zero.
@@ -102,6 +104,12 @@ func (s *Snapshot) Neighbour(id quorum.NodeID) Neighbour {
 		return l.belief
 	}
 	return Neighbour{}
+}
+
+// Unheard reports whether a neighbour has been listened for in vain for a whole period.
+func (v *View) Unheard(id quorum.NodeID, now mono.Time) bool {
+	l := v.seen.byID[id]
+	return l != nil && !l.heard && now >= l.since.Add(v.period)
 }
 
 // FitSince returns when a neighbour last became fit, or mono.Never if it is not.

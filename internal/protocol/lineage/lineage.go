@@ -4,7 +4,8 @@
 // seen the receiver's disk get. A node whose disk never got that far knows that it is old, and saves that too.
 //
 // A count of saves would not do, since an old disk that runs on counts up again. So a position names the run that reached it,
-// and a disk remembers where each of its last runs ended.
+// and a disk remembers where each of its last runs ended. Steps rise from run to run as well. That shows a neighbour which has itself
+// gone back, and names a run that is long forgotten. It also shows which peers have been proven since the disk went back.
 package lineage
 
 import (
@@ -22,6 +23,12 @@ type Position struct {
 	Boot quorum.Boot
 	Step uint64
 }
+
+// firstStep is beyond the reach of release 0.5, whose runs each count from zero.
+const firstStep = 1 << 36
+
+// Ordered reports whether p's step is above all that its disk had had, or had been told of.
+func (p Position) Ordered() bool { return p.Step >= firstStep }
 
 func (p Position) append(b []byte) []byte {
 	if b = codec.AppendBool(b, p.Boot != 0); p.Boot == 0 {
@@ -51,8 +58,7 @@ func (n Note) Append(b []byte) []byte { return n.Heeded.append(n.Seen.append(n.O
 // ReadNote decodes what Note.Append wrote.
 func ReadNote(r *codec.Reader) Note { return Note{readPosition(r), readPosition(r), readPosition(r)} }
 
-// keptRuns is how many of its last runs a disk remembers, besides those that a neighbour may have. A position of a run
-// that it has forgotten counts as a veto.
+// keptRuns is how many of its last runs a disk remembers, besides those that a neighbour with a good disk may have.
 const keptRuns = 8
 
 // Record is what a node keeps on its disk.
@@ -60,20 +66,37 @@ type Record struct {
 	// runs has the last position of each run, oldest first.
 	runs []Position
 	// old is set from a veto until the node has caught up.
-	old        bool
+	old bool
+	// Lacked is the highest step that an old disk is known to have lost, or zero. Append leaves it out.
+	Lacked     uint64
 	neighbours map[quorum.NodeID]neighbour
 }
 
 type neighbour struct {
 	// seen is how far its disk has got.
 	seen Position
-	// What it has seen of this disk is of one of two runs: the one that it last named, or the one in which it did so.
+	// What it has seen of this disk is of one of two runs: the latest that it has named, or the one in which it was last heard.
 	named, heardIn quorum.Boot
 }
 
-// Has reports whether the disk is known to have got as far as a position.
-func (r Record) Has(p Position) bool {
-	return p.Boot == 0 || slices.ContainsFunc(r.runs, func(end Position) bool { return end.Boot == p.Boot && end.Step >= p.Step })
+// end returns the last position of a run, or the zero Position if the disk does not remember that run.
+func (r Record) end(run quorum.Boot) Position {
+	if i := slices.IndexFunc(r.runs, func(end Position) bool { return end.Boot == run }); i >= 0 {
+		return r.runs[i]
+	}
+	return Position{}
+}
+
+// isOutdated reports whether what a neighbour has seen is no later than the last run that it has named.
+func (r Record) isOutdated(from quorum.NodeID, seen Position) bool {
+	named := r.end(r.neighbours[from].named)
+	return seen.Boot == 0 || named.Ordered() && seen.Step <= named.Step
+}
+
+// Lacks reports whether what a neighbour has seen shows the disk to be old.
+func (r Record) Lacks(from quorum.NodeID, seen Position) bool {
+	end := r.end(seen.Boot)
+	return !r.isOutdated(from, seen) && (end.Boot == 0 || end.Step < seen.Step)
 }
 
 // Seen returns how far a neighbour's disk is known to have got.
@@ -111,92 +134,4 @@ func ReadRecord(r *codec.Reader) Record {
 		rec.neighbours[id] = neighbour{readPosition(r), quorum.Boot(r.Fixed()), quorum.Boot(r.Fixed())}
 	}
 	return rec
-}
-
-// Notes is what heartbeats say while a record is the newest on the disk. It never changes.
-type Notes struct {
-	Record
-	heeded map[quorum.NodeID]Position
-}
-
-// For returns the note for a neighbour.
-func (n Notes) For(id quorum.NodeID) Note { return Note{n.own(), n.Seen(id), n.heeded[id]} }
-
-// Book is one run's account of its own disk and its neighbours'.
-type Book struct {
-	// notes is ahead of the disk while unsaved is set.
-	notes   Notes
-	unsaved bool
-}
-
-// Open begins a run on a disk that holds the given record.
-func Open(disk Record, boot quorum.Boot) *Book {
-	own := Record{old: disk.old, neighbours: map[quorum.NodeID]neighbour{}}
-	needed := map[quorum.Boot]bool{}
-	for id, n := range disk.neighbours {
-		own.neighbours[id], needed[n.named], needed[n.heardIn] = n, true, true
-	}
-	for i, end := range disk.runs {
-		if needed[end.Boot] || len(disk.runs)-i < keptRuns {
-			own.runs = append(own.runs, end)
-		}
-	}
-	own.runs = append(own.runs, Position{Boot: boot})
-	return &Book{notes: Notes{own, map[quorum.NodeID]Position{}}, unsaved: true}
-}
-
-// Old reports whether the disk is known to lack something that it has had.
-func (b *Book) Old() bool { return b.notes.old }
-
-// Heard reports whether a neighbour has had its say on this run's disk.
-func (b *Book) Heard(id quorum.NodeID) bool {
-	return b.notes.neighbours[id].heardIn == b.notes.own().Boot
-}
-
-// Hear takes in a neighbour's note, and reports whether it is the first to show that this disk is old.
-func (b *Book) Hear(from quorum.NodeID, n Note) (veto bool) {
-	own := &b.notes
-	if n.Seen.Boot == own.own().Boot || n.Seen.Boot == 0 {
-		delete(own.heeded, from)
-	} else if own.heeded[from] != n.Seen {
-		own.heeded[from], b.unsaved = n.Seen, true
-		if !own.Has(n.Seen) {
-			veto, own.old = !own.old, true
-			b.Advance()
-		}
-	}
-	// What was seen of another run is evidence, and is kept until the neighbour's disk has the verdict on it.
-	before := own.neighbours[from]
-	seen := before.seen
-	further := n.Own.Boot == seen.Boot && n.Own.Step > seen.Step
-	if further || n.Own.Boot != seen.Boot && n.Own.Boot != 0 && (seen.Boot == 0 || n.Heeded == seen) {
-		seen = n.Own
-	}
-	if now := (neighbour{seen, n.Seen.Boot, own.own().Boot}); now != before {
-		own.neighbours[from], b.unsaved = now, true
-	}
-	return veto
-}
-
-// Advance says that the node has saved something besides this book, which an older copy of the disk would lack.
-func (b *Book) Advance() {
-	b.notes.runs[len(b.notes.runs)-1].Step++
-	b.unsaved = true
-}
-
-// CaughtUp says that the disk again holds all that the node has ever reported.
-func (b *Book) CaughtUp() {
-	b.notes.old = false
-	b.Advance()
-}
-
-// Unsaved reports whether Take has anything new.
-func (b *Book) Unsaved() bool { return b.unsaved }
-
-// Take returns the record to save, with the notes to send once it is on the disk. It forgets the nodes that are gone.
-func (b *Book) Take(gone func(quorum.NodeID) bool) Notes {
-	own := &b.notes
-	maps.DeleteFunc(own.neighbours, func(id quorum.NodeID, _ neighbour) bool { return gone(id) })
-	b.unsaved = false
-	return Notes{Record{slices.Clone(own.runs), own.old, maps.Clone(own.neighbours)}, maps.Clone(own.heeded)}
 }

@@ -9,28 +9,58 @@ import (
 
 func nobody(quorum.NodeID) bool { return false }
 
-func TestADiskIsOldOnlyByAPositionThatItDoesNotRemember(t *testing.T) {
+// run has a node count, and hear neighbour 2, which has seen a position. It returns its disk, and what it tells that neighbour.
+func run(disk Record, boot quorum.Boot, seen Position) (Record, Note) {
+	book, voice := Open(disk, boot, 0), new(Voice)
+	heard := Note{Own: Position{7, uint64(boot)}, Seen: seen}
+	book.Hear(2, heard)
+	book.Count()
+	book.Advance()
+	notes := book.Take(nobody)
+	voice.Hear(notes, 2, heard)
+	return notes.Record, voice.Tell(notes, 2)
+}
+
+func TestADiskIsOldOnlyByAPositionThatItHasNotReached(t *testing.T) {
 	var disk Record
-	var seen []Position
+	seen := []Position{{}}
 	for boot := range quorum.Boot(3 * keptRuns) {
-		book := Open(disk, boot+1)
-		for _, p := range seen[max(0, len(seen)-keptRuns+1):] {
-			if book.Hear(2, Note{Own: Position{7, uint64(boot)}, Seen: p}) {
-				t.Fatalf("in run %d, a disk that has been at %+v is found old", boot+1, p)
+		for _, p := range seen {
+			if after, _ := run(disk, 1000, p); after.old {
+				t.Fatalf("after %d runs, a disk that has been at %+v is found old", boot, p)
 			}
 		}
-		book.Advance()
-		notes := book.Take(nobody)
-		codectest.RoundTrip(t, notes.Record, Record.Append, ReadRecord)
-		codectest.RoundTrip(t, notes.For(2), Note.Append, ReadNote)
-		disk, seen = notes.Record, append(seen, notes.For(2).Own)
+		var told Note
+		disk, told = run(disk, boot+1, seen[boot])
+		seen = append(seen, told.Own)
+		codectest.RoundTrip(t, disk, Record.Append, ReadRecord)
+		codectest.RoundTrip(t, told, Note.Append, ReadNote)
 	}
-	further := seen[len(seen)-1]
-	further.Step++
-	if !Open(disk, 1000).Hear(2, Note{Seen: further}) {
+	last := seen[len(seen)-1]
+	if after, _ := run(disk, 1000, Position{last.Boot, last.Step + 1}); !after.old {
 		t.Error("a disk that lacks one step is not found old")
 	}
-	if !Open(disk, 1000).Hear(2, Note{Seen: seen[0]}) {
-		t.Error("a disk that cannot tell is not found old")
+	if after, _ := run(disk, 1000, Position{999, last.Step + 1}); !after.old {
+		t.Error("a disk that lacks a run is not found old")
+	}
+}
+
+func TestADiskThatCannotTellIsOld(t *testing.T) {
+	ofRelease05 := Record{runs: []Position{{1, 500}}, neighbours: map[quorum.NodeID]neighbour{2: {named: 1, heardIn: 1}}}
+	if after, _ := run(ofRelease05, 3, Position{2, 4}); !after.old {
+		t.Error("a run that counted from zero is taken for an earlier one")
+	}
+}
+
+// The clock is wrong, so only the neighbour's evidence puts the two histories in order.
+func TestADiskThatIsPutBackAfterItsCopyHasCountedIsOld(t *testing.T) {
+	copied, told := run(Record{}, 1, Position{})
+	original := copied
+	for boot := range quorum.Boot(5) {
+		original, told = run(original, boot+2, told.Own)
+	}
+	_, told = run(copied, 100, told.Own)
+	if after, _ := run(original, 101, told.Own); !after.old {
+		t.Error("it is not found old")
 	}
 }

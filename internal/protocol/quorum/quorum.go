@@ -82,37 +82,39 @@ const MinToExcuse = 5
 
 // Elects reports whether the votes are a quorum for an election. A list without a proven
 // majority is also satisfied by all of its peers, since at most a minority of them can hold
-// an old disk. Too many empty disks mean that this no longer holds, except in a list that is
-// only now being filled (F10).
+// an old disk. Too many disks that are empty, or known to be old, mean that this no longer holds,
+// except in a list that is only now being filled (F10).
 //
 // An excused peer counts as one of that minority, whatever its disk holds. It must be the only
 // member that has not voted, and a founding view, which chooses what data survives, excuses nobody.
 // Every voter must agree to it, since an old disk remembers old settings (F13).
-// The voters that are not known to be old must be a majority by themselves.
 //
 // Trusting voters count as if they were proven, unless their disks are empty, or known to be old or lost. That
 // is safe only if no disk among them is old without anybody knowing.
 func (r Rule) Elects(v Votes) bool {
 	excused := r.Absent(v.Given) == 1 && r.Absent(v.Given&v.Excusing) == 1 && r.old != 0
 	unanimous := func(list Set) bool {
-		if excused && list.size() >= MinToExcuse && majority(list, v.Given&^v.Old) {
-			return true
-		}
-		return list&^v.Given&^v.Lost == 0 && majority(list, v.Given)
+		return excused && list.size() >= MinToExcuse || list&^v.Given&^v.Lost == 0 && majority(list, v.Given)
 	}
 	proven := v.Given & v.Proven
 	trusted := v.Given & v.Trusting & v.Marked &^ v.Old &^ v.Lost
 	sure := func(list Set) bool { return majority(list, proven) || r.old != 0 && majority(list, trusted) }
-	return r != Rule{} &&
-		(sure(r.old) || unanimous(r.old) && r.Intact(v.Given, v.Given&v.Marked)) &&
-		(sure(r.new) || unanimous(r.new))
+	return r != Rule{} && r.Intact(v.Given, v.Given&v.Marked|proven, v.Old) &&
+		(sure(r.old) || unanimous(r.old)) && (sure(r.new) || unanimous(r.new))
 }
 
-// Intact reports whether the old list may still have all its data, given the peers that are left
-// and those of them that have a mark. One that may never have been sealed has lost nothing by
-// being empty; but somebody must have the data.
-func (r Rule) Intact(left, marked Set) bool {
-	return r.old == 0 || r.old&marked != 0 && majority(r.old, marked|left&r.unsealed)
+// Intact reports whether the ensemble may still have all its data, given the peers that are left, those
+// of them that have a mark, and those whose disks are known to be old. One that may never have been sealed has lost
+// nothing by being empty; but somebody must have the data. The new list may be empty too. But old disks may
+// show a move that has since ended, so they must not outnumber the rest of it.
+func (r Rule) Intact(left, marked, old Set) bool {
+	if r.old == 0 {
+		return true
+	}
+	if misleading := r.new & marked & old; misleading != 0 && !majority(r.new, left&^misleading) {
+		return false
+	}
+	return r.old&marked&^old != 0 && majority(r.old, (marked|left&r.unsealed)&^old)
 }
 
 // majority holds trivially for a list that the view does not have.

@@ -134,6 +134,16 @@ func (v View) Members() List {
 	return members
 }
 
+// Among returns the members that are among some nodes.
+func (v View) Among(nodes List) (s Set) {
+	for i, id := range v.Members() {
+		if nodes.Has(id) {
+			s = s.With(i)
+		}
+	}
+	return s
+}
+
 // AddLearners returns the learning view that prepares a change from stable v to next.
 func (v View) AddLearners(next List) View {
 	learning := v.next(v.Old, next)

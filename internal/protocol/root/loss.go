@@ -10,9 +10,10 @@ import (
 )
 
 // BeyondRepair reports whether an ensemble has lost so many disks that it will never elect
-// a leader, and only AcceptLoss can bring it back.
-func BeyondRepair(s *meta.State, e *meta.Ensemble) bool {
-	return !e.View.Founding() && 2*len(survivors(s, e.View.Old)) <= len(e.View.Old)
+// a leader, and only AcceptLoss can bring it back. The root learns only from the operator which disks are old.
+func BeyondRepair(s *meta.State, e *meta.Ensemble, oldDisks ...quorum.NodeID) bool {
+	left := e.View.Among(survivors(s, e.View.Members()))
+	return !e.View.Rule().Intact(left, left, e.View.Among(oldDisks))
 }
 
 // Salvaging reports whether an ensemble is being founded again after AcceptLoss. Any of its members
@@ -30,11 +31,11 @@ func survivors(s *meta.State, list quorum.List) quorum.List {
 // They are closed until Open. The generation follows from now, the Unix second, and becomes part of the cluster's name. The spared nodes count as survivors even if they are
 // recorded as lost. An ensemble that is being salvaged already goes on without its other lost members.
 func AcceptLoss(ids []quorum.EnsembleID, now uint32, spared ...quorum.NodeID) Command {
-	return giveUp(ids, nil, now, spared)
+	return Census{}.AcceptLoss(ids, now, spared...)
 }
 
-// giveUp is AcceptLoss, for which the ensembles that a Census has found in doubt count as beyond repair.
-func giveUp(ids []quorum.EnsembleID, inDoubt map[quorum.EnsembleID]bool, now uint32, spared quorum.List) Command {
+// giveUp is AcceptLoss, for which the ensembles that a Census has found in doubt count as beyond repair, and old disks as lost ones.
+func giveUp(ids []quorum.EnsembleID, inDoubt map[quorum.EnsembleID]bool, now uint32, spared, oldDisks quorum.List) Command {
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
 	return func(s *meta.State) ([]meta.Record, error) {
 		generation, ready := generationAfterLoss(s.Generation(), now)
@@ -60,7 +61,7 @@ func giveUp(ids []quorum.EnsembleID, inDoubt map[quorum.EnsembleID]bool, now uin
 			case !inDoubt[id] && Salvaging(s, e) && len(copies(e)) < len(e.View.New):
 				lost, lists = append(lost, e), append(lists, survivors(s, fix.inherit(e.View.New)))
 			case !inDoubt[id] && e.View.Founding():
-			case !inDoubt[id] && !BeyondRepair(s, e):
+			case !inDoubt[id] && !BeyondRepair(s, e, oldDisks...):
 				return nil, fmt.Errorf("ensemble %d still has a majority of its disks, so nothing need be given up; if more are gone, name them with tutti recover --lost", id)
 			case !ready:
 				return nil, fmt.Errorf("the clock of the root's leader is not yet past the last restore or loss: %w", ErrBusy)

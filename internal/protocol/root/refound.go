@@ -102,6 +102,8 @@ type Census struct {
 	Era       quorum.Era
 	Survivors quorum.List
 	Held      Held
+	// OldDisks has the nodes whose disks are known to be old. It counts even if no census is due.
+	OldDisks quorum.List
 }
 
 var errAwaitsCensus = errors.New("the root has been founded again, but the recovery has not been finished: tutti recover --accept-data-loss")
@@ -111,7 +113,7 @@ var errAwaitsCensus = errors.New("the root has been founded again, but the recov
 func (c Census) AcceptLoss(ids []quorum.EnsembleID, now uint32, spared ...quorum.NodeID) Command {
 	return func(s *meta.State) ([]meta.Record, error) {
 		if !s.AwaitsCensus() {
-			return AcceptLoss(ids, now, spared...)(s)
+			return giveUp(ids, nil, now, spared, c.OldDisks)(s)
 		}
 		missing := func(n *meta.Node) bool { return n.State < meta.Lost && !c.Survivors.Has(n.ID) }
 		if c.Era != s.Era() || slices.ContainsFunc(s.Nodes(), missing) {
@@ -120,12 +122,12 @@ func (c Census) AcceptLoss(ids []quorum.EnsembleID, now uint32, spared ...quorum
 		d, inDoubt := &draft{State: s}, map[quorum.EnsembleID]bool{}
 		d.put(c.carryOver(s)...)
 		for e := range d.Ensembles() {
-			inDoubt[e.ID] = e.ID != quorum.Root && InDoubt(e.View, c.Survivors.Has)
+			inDoubt[e.ID] = e.ID != quorum.Root && InDoubt(e.View, c.Survivors.Without(c.OldDisks...).Has)
 			if inDoubt[e.ID] && !slices.Contains(ids, e.ID) {
 				return nil, fmt.Errorf("ensemble %d may have lost writes too, and was not listed; %w", e.ID, errAwaitsCensus)
 			}
 		}
-		records, err := giveUp(ids, inDoubt, now, slices.Concat(c.Survivors, spared))(d.State)
+		records, err := giveUp(ids, inDoubt, now, slices.Concat(c.Survivors, spared), c.OldDisks)(d.State)
 		if err != nil {
 			return nil, err
 		}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
-	"github.com/brightgate/tutti/lab/devtest"
 	"github.com/brightgate/tutti/lab/history"
 	"github.com/brightgate/tutti/lab/workload"
 )
@@ -118,10 +117,9 @@ func TestPowerCutWithTheRootsLeaderGoneForGood(t *testing.T) {
 				_, err = f.Admin(f.ctx(), "recover", "--lost", rest[0].Name)
 				f.refused(err, "is running")
 
-				devtest.WithoutYes(f.t, func() error {
-					_, err := f.Admin(f.ctx(), "recover", "--lost", gone.Name)
-					return err
-				})
+				_, err = f.Admin(f.ctx(), "recover", "--lost", gone.Name)
+				f.refused(err, "again with --yes")
+				f.tutti("recover", "--lost", gone.Name, "--yes")
 				f.must(f.WaitServing(f.ctx()))
 				if nodes == 5 {
 					// There is no spare, so the lost node is replaced only when one joins.
@@ -252,4 +250,54 @@ func TestACopiedDirectoryIsRefusedAtAnotherAddress(t *testing.T) {
 		f.refused(err, "belongs to a live node")
 		f.awaitMembers(f.Nodes()...)
 	})
+}
+
+func TestMostDisksThatAreKnownToBeOldStopUntilTheOperatorDecides(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"the good disks are put back", "the data is given up"} {
+		t.Run(way, func(t *testing.T) {
+			f := start(t, 5, 4)
+			f.Load.Stop()
+			abc, others := f.Nodes()[:3], f.Nodes()[3:]
+			snapshot := func() (all []devcluster.Snapshot) {
+				f.cutPower()
+				for _, n := range abc {
+					s, err := n.Snapshot()
+					f.must(err)
+					all = append(all, s)
+				}
+				return all
+			}
+			restore := func(all []devcluster.Snapshot) {
+				f.cutPower()
+				for i, n := range abc {
+					f.must(n.Restore(all[i]))
+				}
+				f.startAll(f.Nodes()...)
+			}
+			old := snapshot()
+			f.startAll(f.Nodes()...)
+			// Evidence takes two leases to reach the neighbours' disks.
+			for began := time.Now(); time.Since(began) < 8*lease; {
+				f.write("other", "value")
+			}
+			devcluster.Kill(others...)
+			version := f.write("seat", "sold")
+			good := snapshot()
+			restore(old)
+			f.expectRefusals("seat", f.Nodes())
+			if o := f.awaitOutage(admin.DataLost, abc...); !strings.Contains(o.Remedy, "recover --accept-data-loss") {
+				t.Errorf("status says %+v", o)
+			}
+			if way == "the good disks are put back" {
+				restore(good)
+				f.expect("seat", "sold", version)
+			} else {
+				f.tutti("recover", "--accept-data-loss", "--yes")
+				f.reopen()
+				f.write("seat", "replayed")
+			}
+			f.tutti("status", "--healthy", "--wait", "1m")
+		})
+	}
 }

@@ -17,10 +17,25 @@
 
 No single request shows whether it is a payment or a link of a chain. What differs is their number: there are at most as many payments as there were holds.
 
-**Fix.** A request that ends holds, and makes fewer in each slot, stays exempt. One that ends holds and makes as many may borrow a write. The user may owe one for each hold that it had on the node when it last owed nothing, and the debt falls at the limit's rate. Holds are estimated from the bytes of the user's timed keys, which errs on the generous side.
+**The first fix refused payments.** It lent to every request that ends a hold and makes one. The debt fell at the node's part of the limit, and the credit went by the user's own holds. An independent test found two ways in which that refused payments that 0.5.0 accepts, and two ways round it.
 
-A vote's summary of its slot gains one bit. The coordinators of 0.5.0 join those summaries without looking, so they pass it on, and a home of 0.5.0 ignores it.
+| | What happened | Why |
+|---|---|---|
+| F134 | 52 to 69% of payments with timed receipts got `OOM`, while new holds passed | All request keys had one tag, so one node decided every payment, with only its part of the limit. |
+| F132 | 844 of 1,000 such payments got `OOM` | The seats lay under another user's prefix, so they gave their writer no credit. |
+| F131 | Eight holds with a `RESERVE` of 1 MiB let 39,000 moves through | Holds are estimated from bytes. |
+| F130 | A claim could shrink by one for ever, as in 0.5.0 | Shrinking counted as winding down, though it uses up no admitted request. |
 
-**Test.** `sim.TestHoldsThatMoveAreLimitedButEveryHoldCanBePaid`, with the planted bugs `quota-lifted-by-a-move` and `quota-credit-grows-by-borrowing`. The independent test's run now gets 624 requests through in 6 s. That is over the 413, since each of five nodes lends for all 40 holds, once.
+The wrong guess was that one estimate could be both tight enough for moves and loose enough for payments. A refused payment is worse than a passed limit, so the two are now kept apart.
 
-**Cost, and what is left.** In a cluster of several cells, a payment's home may have few of the user's holds. Payments with timed receipts then get only the limit's rate there, though ahead of new holds. One admitted request may still make many holds, and each of those pays for one exempt request.
+**Fix.**
+
+- A request that ends holds, and makes fewer in each slot, stays exempt. So does one that only deletes.
+- One that confirms a hold and makes as many may borrow a write, and so may one that shrinks a claim. The debt falls at the whole limit's rate, which is the fastest that holds are admitted. It may rise by one for each hold that the node had, of any user, when nothing was owed.
+- Any other, such as a move, is an ordinary write. Refusing it leaves the fan her old hold.
+
+A vote's summary of its slot gains two bits. The coordinators of 0.5.0 join those summaries without looking, so they pass them on.
+
+**Tests.** `sim.TestNoChainOfRequestsPassesTheLimitOfWritesForLong` and `sim.TestPaymentsWithTimedReceiptsKeepUpWithHoldsAtTheLimit`, with four planted bugs whose names begin with `quota-`.
+
+**Cost, and what is left.** A payment that deletes its hold, sells under another key and leaves a timed receipt is the very shape of a move, and is now limited. A chain of confirms gets the limit once more at each node, and a generous burst (`sim.TestKnownF131AChainOfConfirmsBorrowsForWhatHoldsReserve`). One admitted request may still make many holds, each of which pays for an exempt request. An exact rule needs each hold to record whether the limit has admitted it.

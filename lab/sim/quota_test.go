@@ -15,6 +15,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/root"
 	"github.com/brightgate/tutti/internal/redis/command"
 	"github.com/brightgate/tutti/internal/redis/wire"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func (w *world) changeUser(name string, change root.UserChange) root.Command {
@@ -259,34 +260,102 @@ func TestAUsersWritesAreSharedAmongTheLeadersThatItUses(t *testing.T) {
 	})
 }
 
-// Each request ends a hold and makes the next, as a payment with a timed receipt does. Only a chain of them can go on for ever.
-func TestHoldsThatMoveAreLimitedButEveryHoldCanBePaid(t *testing.T) {
+// chain sends so many requests, each of which needs the one before. It returns how many have applied, and how many had before the first refusal.
+func (s *story) chain(requests int, clauses func(applied int) string) (applied, unrefused int) {
+	for i := range requests {
+		c, goOn := s.coordinate(fmt.Sprintf("CAS.DO {d}%d %s", s.rand.Uint32(), clauses(applied)), 0)
+		goOn(2 * stepsInAll)
+		if result, fate, _ := c.Outcome(); fate == basket.Answered && result.Applied() {
+			if applied++; unrefused == i {
+				unrefused++
+			}
+		}
+	}
+	return applied, unrefused
+}
+
+const chainLimit, chainHolds = 5, 40
+
+// withHolds makes chainHolds of them, and then gives the user a chainLimit. allowed is that with its burst, for the time since.
+func withHolds(t *testing.T, options string, play func(s *story, allowed func() int)) {
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		s.order(s.changeUser("venue", seller(quota.Limits{}, "{a}"))) // So the holds count as another's memory.
+		s.sellAs("ann", quota.Limits{Writes: 100_000})
+		for i := range chainHolds {
+			s.require(s.exchange(fmt.Sprintf("CAS.DO {a}r%d SET {a}%[1]d held PX 3600000 %s", i, options)).outcome == kv.Done, "a hold is refused")
+		}
+		s.exchange("POOL.TAKE {a}pool {a}claim 1000000 OF 1000000")
+		s.limit(quota.Limits{Writes: chainLimit})
+		began := s.now
+		play(s, func() int { return int(chainLimit * (s.now - began + 2*time.Second).Seconds()) })
+	})
+}
+
+func confirmAndHoldAgain(i int) string {
+	return fmt.Sprintf("IFEQ {a}%d held SET {a}%[1]d sold SET {b}r%[1]d x PX 3600000 SET {a}%d held PX 3600000", i, i+chainHolds)
+}
+
+func TestNoChainOfRequestsPassesTheLimitOfWritesForLong(t *testing.T) {
 	t.Parallel()
-	const limit, holds = 5, 40
-	for _, form := range []string{
-		"IFEQ {a}%d held DEL {a}%[1]d SET {a}%d held PX 3600000",
-		"IFEQ {a}%d held SET {a}%[1]d sold SET {b}r%[1]d x PX 3600000 SET {a}%d held PX 3600000",
+	for _, c := range []struct {
+		clauses     func(int) string
+		least, lent int
+	}{
+		{func(i int) string {
+			return fmt.Sprintf("IFEQ {a}%d held DEL {a}%[1]d SET {a}%d held PX 3600000", i, i+chainHolds)
+		}, 0, 0},
+		{confirmAndHoldAgain, chainHolds, 2 * chainHolds}, // Every hold can be paid, with a receipt that has a timer.
+		{func(i int) string {
+			return fmt.Sprintf("IFEQ {a}0 held SET {a}0 held PX 3600000 RESIZE {a}claim %d", 999_999-i)
+		}, chainHolds, 2 * chainHolds},
 	} {
-		onStage(t, 3, 3, func(s *story, _ []*node) {
-			s.sellAs("ann", quota.Limits{Writes: 100_000}, "{")
-			for i := range holds {
-				s.require(s.exchange(fmt.Sprintf("SET {a}%d held PX 3600000", i)).outcome == kv.Done, "a hold is refused")
-			}
-			s.limit(quota.Limits{Writes: limit})
-			began, moved := s.now, 0
-			for range 20 * holds {
-				c, goOn := s.coordinate(fmt.Sprintf("CAS.DO {d}%d ", s.rand.Uint32())+fmt.Sprintf(form, moved, moved+holds), 0)
-				goOn(2 * stepsInAll)
-				if result, fate, _ := c.Outcome(); fate == basket.Answered && result.Applied() {
-					moved++
-				} else {
-					s.require(moved >= holds, "only %d of %d holds can be paid", moved, holds)
-				}
-			}
-			allowed := 2*holds + int(limit*(s.now-began+2*time.Second).Seconds())
-			s.require(moved <= allowed, "%d requests have applied, where %d may", moved, allowed)
+		withHolds(t, "", func(s *story, allowed func() int) {
+			applied, unrefused := s.chain(20*chainHolds, c.clauses)
+			s.require(unrefused >= c.least, "only %d requests pass before one is refused: %s", unrefused, c.clauses(0))
+			s.require(applied <= c.lent+allowed(), "%d requests have applied, where %d may: %s", applied, c.lent+allowed(), c.clauses(0))
 		})
 	}
+	withHolds(t, "", func(s *story, allowed func() int) {
+		applied := 0
+		for i := range 20 * chainHolds {
+			version := strings.Split(s.exchange("CAS.GET {a}claim").reply, ":")[1]
+			if s.exchange(fmt.Sprintf("CAS.DO {a}shrink%d IFVER {a}claim %s RESIZE {a}claim %d", i, version, 999_999-i)).outcome == kv.Done {
+				applied++
+			}
+		}
+		s.require(applied >= chainHolds && applied <= 2*chainHolds+allowed(), "a claim has shrunk %d times", applied)
+	})
+}
+
+// The holds are admitted by one leader, and all their payments are decided by another.
+func TestPaymentsWithTimedReceiptsKeepUpWithHoldsAtTheLimit(t *testing.T) {
+	t.Parallel()
+	onStage(t, 6, 3, func(s *story, cast []*node) {
+		s.move(1, cast[3:]...)
+		s.sellAs("ann", quota.Limits{Writes: 20}, "{")
+		paid := 0
+		for i := range 3000 {
+			if s.pass(5 * time.Millisecond); s.exchange(fmt.Sprintf("SET {b}%d held PX 3600000", i)).outcome == kv.Done {
+				applied, _ := s.chain(1, func(int) string {
+					return fmt.Sprintf("IFEQ {b}%d held SET {b}%[1]d sold SET {d}receipt%[1]d x PX 3600000", i)
+				})
+				s.require(applied == 1, "a payment is refused, after %d", paid)
+				paid++
+			}
+		}
+		s.require(paid > 100, "only %d holds were admitted", paid)
+	})
+}
+
+func TestKnownF131AChainOfConfirmsBorrowsForWhatHoldsReserve(t *testing.T) {
+	t.Parallel()
+	var failure error
+	withHolds(t, "RESERVE 20000", func(s *story, allowed func() int) {
+		if applied, _ := s.chain(20*chainHolds, confirmAndHoldAgain); applied > 2*chainHolds+allowed() {
+			failure = fmt.Errorf("%d requests have applied, with %d holds", applied, chainHolds)
+		}
+	})
+	knownbug.Expect(t, "F131", failure)
 }
 
 // transaction runs some commands as EXEC does.

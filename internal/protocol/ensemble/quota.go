@@ -101,11 +101,11 @@ func (u limiting) isWithinRate(tx *kv.Txn) bool {
 		return true
 	}
 	effect := u.effectOf(tx)
-	if effect&table.EndsAHold != 0 && !effect.WindsDown() {
-		// It may be a payment that leaves a receipt with a timer, or else a hold that moves from seat to seat without end.
-		return u.account.Borrow(table.LeastHoldUse)
+	if effect.WindsDown() || effect == 0 && onlyCancels(tx.Changes()) {
+		return true
 	}
-	return effect.WindsDown() || effect == 0 && onlyCancels(tx.Changes())
+	// A payment that leaves a receipt with a timer looks like a link in an endless chain of confirms. Only their number tells them apart.
+	return effect&table.Settles != 0 && u.account.Borrow(table.LeastHoldUse)
 }
 
 func (u limiting) effectOf(tx *kv.Txn) table.Effect {

@@ -120,9 +120,15 @@ func (a *Account) IsInDoubt(now mono.Time, ensembles int) bool {
 // MayWrite reports whether the user is within its writes a second.
 func (a *Account) MayWrite(now mono.Time) bool { return a.user.Writes == 0 || a.rate.allows(now) }
 
-// Borrow admits a write beyond those, and reports whether it has. The user may owe one for each hold that it has on this node.
+// Borrow admits a write beyond those, and reports whether it has. The user may owe one for each hold on this node,
+// whoever's that is, since a key's owner goes by its prefix and need not be its writer.
 func (a *Account) Borrow(bytesPerHold int64) bool {
-	return a.rate.borrow(float64(a.held().Timed / bytesPerHold))
+	return a.rate.borrow(func() (holds float64) {
+		for i := range a.keyspace.sums {
+			holds += float64(a.keyspace.sums[i].held().Timed / bytesPerHold)
+		}
+		return holds
+	})
 }
 
 // CountWrite is told of each request that changes something, even if it could not have been refused.

@@ -28,7 +28,8 @@ type rate struct {
 	// tokens is between -depth and depth, as of filledAt.
 	tokens   float64
 	filledAt mono.Time
-	// owed is the writes that were borrowed. It falls as fast as the bucket fills, and credit is how high it may rise.
+	// owed is the writes that were borrowed. Credit is how high it may rise. It falls at the whole limit, and not at this
+	// node's part, since one node may decide the payments of all the holds that the others admit.
 	owed, credit float64
 }
 
@@ -77,17 +78,17 @@ func (r *rate) allows(now mono.Time) bool {
 	if now >= r.staleAt {
 		fillRate = max(fillRate, r.evenRate)
 	}
-	earned := fillRate * now.Sub(r.filledAt).Seconds()
-	r.tokens, r.owed, r.filledAt = min(r.tokens+earned, r.depth), max(r.owed-earned, 0), now
+	passed := now.Sub(r.filledAt).Seconds()
+	r.tokens, r.owed, r.filledAt = min(r.tokens+fillRate*passed, r.depth), max(r.owed-r.limit*passed, 0), now
 	return r.tokens >= 1
 }
 
 // borrow follows a refusal by allows. The credit counts only if nothing is owed, so what borrowed writes make cannot raise it.
-func (r *rate) borrow(credit float64) bool {
+func (r *rate) borrow(credit func() float64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.owed == 0 {
-		r.credit = max(credit, r.depth)
+		r.credit = max(credit(), r.limit)
 	}
 	if r.owed+1 > r.credit {
 		return false

@@ -10,9 +10,11 @@ const (
 	setsAKey
 	// AddsHolds is that of a slot in which the request makes a hold, and leaves no fewer than there were.
 	AddsHolds
+	// Settles is that of a confirm, and of a claim that shrinks.
+	Settles
 )
 
-// WindsDown reports whether the request only deletes and gives back, or else ends holds, whatever else it does, and leaves
+// WindsDown reports whether the request only deletes, or else ends holds, whatever else it does, and leaves
 // fewer. Each such request uses up something that an earlier one has made, so they cannot go on for ever.
 func (e Effect) WindsDown() bool { return e&(EndsAHold|AddsHolds) == EndsAHold || e == closesAKey }
 
@@ -27,9 +29,13 @@ func (s *Effects) Add(old, change *Entry) {
 	switch {
 	case EndsHold(old, change):
 		s.effect |= EndsAHold
-		s.holdsEnded++
-	case Closes(old, change):
+		if s.holdsEnded++; !change.Deletes() {
+			s.effect |= Settles
+		}
+	case Closes(old, change) && change.Deletes():
 		s.effect |= closesAKey
+	case Closes(old, change):
+		s.effect |= Settles
 	case !change.Deletes():
 		if s.effect |= setsAKey; change.IsHold() && !old.IsHold() {
 			s.holdsAdded++

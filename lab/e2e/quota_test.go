@@ -115,8 +115,8 @@ func TestASellerAtItsMemoryLimitStillEndsItsOrders(t *testing.T) {
 	if n, err := big.Exists(s.ctx, "big:{7}new", "big:{9}new", "big:r").Result(); n != 0 || err != nil {
 		t.Errorf("refused requests have left %d keys, %v", n, err)
 	}
-	s.mustApply(big, "big:pay IFEQ big:{7}paid held SET big:{7}paid sold SET big:{9}paid sold SET big:outbox %s", strings.Repeat("x", 1500))
-	s.mustApply(big, "big:drop IFEQ big:{7}dropped held DEL big:{7}dropped DEL big:{9}dropped")
+	s.mustApply(big, "big:pay IFEQ big:{7}paid held SET big:{7}paid sold IFEQ big:{9}paid held SET big:{9}paid sold SET big:outbox %s", strings.Repeat("x", 1500))
+	s.mustApply(big, "big:drop IFEQ big:{7}dropped held DEL big:{7}dropped IFEQ big:{9}dropped held DEL big:{9}dropped")
 	devtest.Must(t, big.Del(s.ctx, "big:0").Err())
 	devtest.Must(t, big.PExpire(s.ctx, "big:1", time.Hour).Err())
 	s.mustApply(small, "small:r SET small:{7}a held PX 600000 SET small:{9}a held PX 600000")
@@ -171,9 +171,9 @@ func TestASellerAtItsLimitOfWritesStillEndsItsOrders(t *testing.T) {
 			}
 		}
 		if i%2 == 0 {
-			s.mustApply(seller, "a:pay%d IFEQ a:{7}%[1]d held SET a:{7}%[1]d sold SET a:{9}%[1]d sold SET a:receipt%[1]d x PX 600000", i)
+			s.mustApply(seller, "a:pay%d IFEQ a:{7}%[1]d held SET a:{7}%[1]d sold IFEQ a:{9}%[1]d held SET a:{9}%[1]d sold SET a:receipt%[1]d x PX 600000", i)
 		} else {
-			s.mustApply(seller, "a:drop%d IFEQ a:{7}%[1]d held DEL a:{7}%[1]d DEL a:{9}%[1]d", i)
+			s.mustApply(seller, "a:drop%d IFEQ a:{7}%[1]d held DEL a:{7}%[1]d IFEQ a:{9}%[1]d held DEL a:{9}%[1]d", i)
 		}
 	}
 	if refused == 0 {

@@ -3,7 +3,6 @@ package admission
 import (
 	"fmt"
 	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +14,7 @@ const began = mono.Time(time.Hour)
 func connected() *Connection { return &Connection{HungUp: func(mono.Time) bool { return false }} }
 
 func arriving(from *Connection, access Access, key string, after time.Duration) Arrival {
-	a := Arrival{From: from, Now: began.Add(after), OnlyReads: access < Sets}
+	a := Arrival{From: from, Now: began.Add(after)}
 	a.Uses.Add(access, []byte(key))
 	return a
 }
@@ -82,38 +81,16 @@ func TestAWriteThatIsLaunchedInTimeIsWaitedForUntilItIsRecalled(t *testing.T) {
 	}
 }
 
-func TestPipelinesThatArriveTogetherRunTogether(t *testing.T) {
-	for later, want := range map[time.Duration]Stage{Grace / 2: Clear, 2 * Grace: Waiting} {
-		f := new(Fence)
-		f.Enter(arriving(connected(), Sets, "k", 0))
-		if stage := f.Enter(arriving(connected(), Sets, "k", later)).Stage(); stage != want {
-			t.Errorf("a write that comes %v later is at stage %d", later, stage)
+func TestNoCommandPassesAnotherConnectionsWriteOfItsKey(t *testing.T) {
+	f, writer := new(Fence), connected()
+	for range 2 * Depth {
+		if f.Enter(arriving(writer, Sets, "k", 0)).Stage() != Clear {
+			t.Fatal("a write waits for its own connection")
 		}
 	}
-}
-
-func TestAReadPassesOnlyTheWritesThatLoadItsKey(t *testing.T) {
-	for _, test := range []struct {
-		pipelines []int
-		want      Stage
-	}{{[]int{Depth + 1}, Waiting}, {[]int{Depth + 2}, Clear}, {[]int{Depth, Depth}, Clear}, {[]int{10 * Depth, 1}, Waiting}} {
-		f := new(Fence)
-		var all []*Permit
-		for _, length := range test.pipelines {
-			writer := connected()
-			for range length {
-				all = append(all, f.Enter(arriving(writer, Sets, "k", 0)))
-			}
-		}
-		read := f.Enter(arriving(connected(), Reads, "k", time.Second))
-		if read.Stage() != test.want {
-			t.Errorf("%+v: the read is at stage %d", test, read.Stage())
-		}
-		for _, permit := range append(all, read) {
-			f.Leave(permit, 0)
-		}
-		if f.isBusy(arriving(nil, Reads, "k", 0).Uses[0]) {
-			t.Errorf("%+v: something is left in the fence", test)
+	for _, access := range []Access{Reads, Sets} {
+		if f.Enter(arriving(connected(), access, "k", 0)).Stage() != Waiting {
+			t.Errorf("access %d passes", access)
 		}
 	}
 }
@@ -129,7 +106,7 @@ func TestAScriptHoldsUpOtherKeysOnlyIfItIsPromptOrItsCallerHasHungUp(t *testing.
 			if script := f.Enter(arriving(from, WritesSlot, "k", 0)); test.launched {
 				script.Launch(test.pace)
 			}
-			if stage := f.Enter(arriving(connected(), access, "{k}2", 2*Grace)).Stage(); stage != test.want {
+			if stage := f.Enter(arriving(connected(), access, "{k}2", time.Second/5)).Stage(); stage != test.want {
 				t.Errorf("%+v: access %d is at stage %d", test, access, stage)
 			}
 		}
@@ -158,8 +135,8 @@ func TestACrowdOfWritersIsAskedOnlyForACommandThatHasWaited(t *testing.T) {
 func TestOnlyABulkLoadGainsTimeAndOnlyFromAnAnswerOfTheCluster(t *testing.T) {
 	f, a := new(Fence), arriving(connected(), Sets, "k", 0)
 	served, failed := f.Enter(a), f.Enter(a)
-	lone := f.Enter(arriving(connected(), Reads, "k", 2*Grace))
-	read := f.Enter(arriving(f.inBulk(), Reads, "k", 2*Grace))
+	lone := f.Enter(arriving(connected(), Reads, "k", time.Second/5))
+	read := f.Enter(arriving(f.inBulk(), Reads, "k", time.Second/5))
 	f.Leave(served, began.Add(time.Second))
 	if f.Leave(failed, 0); lone.Answered() != 0 {
 		t.Error("a lone command has gained time")
@@ -200,27 +177,5 @@ func TestAWideWriteIsWaitedForUnderItsLastKey(t *testing.T) {
 	}
 	if f.Enter(a); f.Enter(arriving(connected(), Reads, "{k}3999", time.Second)).Stage() != Waiting {
 		t.Error("a read of its last key passes it")
-	}
-}
-
-func TestABusyKeysQueueDoesNotGrowWhenItsWritesAreSlow(t *testing.T) {
-	const every, commit = 20 * time.Millisecond, 3 * Grace
-	f := new(Fence)
-	var waiting []*Permit
-	ending := map[time.Duration][]*Permit{}
-	for now := time.Duration(0); now < time.Minute; now += every {
-		for _, write := range ending[now] {
-			if took := began.Add(now).Sub(write.entered); took > 4*commit {
-				t.Fatalf("after %v, a write has taken %v", now, took)
-			}
-			f.Leave(write, began.Add(now))
-		}
-		waiting = slices.DeleteFunc(append(waiting, f.Enter(arriving(connected(), Sets, "k", now))), func(write *Permit) bool {
-			sent := write.Launch(Prompt)
-			if sent {
-				ending[now+commit] = append(ending[now+commit], write)
-			}
-			return sent
-		})
 	}
 }

@@ -37,8 +37,6 @@ type caller struct {
 
 	connection admission.Connection
 	delays     delays
-	// onlyReads is as in Expect.
-	onlyReads bool
 
 	mu       sync.Mutex
 	order    admission.Turns[holder]

@@ -138,9 +138,7 @@ func (g *gateway) checkPassing(first, second *piped) {
 	case sharesSlot && second.isWrite() && second.from.hangsUp <= first.arrived:
 		g.require(false, "%v passes %v, whose caller had hung up", first, second)
 	case shows && second.enteredAt < first.enteredAt:
-		keys := namedByBoth(first, second)
-		g.require(first.enteredAt < second.launchedAt || second.pace == admission.Slow && len(keys) == 0, "%v passes %v, which was on its way", first, second)
-		g.require(len(keys) == 0, "%v passes %v, which had been taken in", first, second)
+		g.require(false, "%v passes %v, which had been taken in", first, second)
 	}
 }
 

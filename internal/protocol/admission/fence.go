@@ -16,8 +16,7 @@ const Depth = 16
 // Fence makes a client's own timeout final. Such a client may go on to read its key on another connection, and need not
 // have given any sign of leaving. So a command waits until these earlier writes have applied or never will:
 //
-//   - those of other connections that name one of its keys;
-//   - those that have been launched as Prompt, and may change what it sees without naming it, as a claim's release changes a pool;
+//   - those of other connections that name one of its keys, or may change what it sees without naming it, as a claim's release changes a pool;
 //   - all others of its slots that have been launched, unless their clients are its own, or are seen to be there still.
 //
 // Whoever launches a write looks for its client's hang-up afterwards. So a command that comes after a hang-up either
@@ -160,10 +159,13 @@ func (f *Fence) follow(t *Permit, a Arrival) {
 	}
 }
 
-// take lists a new write under the keys that it names.
+// take lists a new write under its keys and its slots.
 func (f *Fence) take(t *Permit) {
 	for _, u := range t.uses {
 		if class := conflicts[u.access].ofKey; class != noClass {
+			f.queueFor(u, class).take(t)
+		}
+		for _, class := range conflicts[u.access].ofSlot {
 			f.queueFor(u, class).take(t)
 		}
 	}

@@ -42,7 +42,7 @@ func (f *Fence) inBulk() *Connection {
 func TestAnUnsentWriteIsWaitedForOrNeverSent(t *testing.T) {
 	for writer, want := range map[*Connection]Stage{connected(): Waiting, stuck(): Clear} {
 		f := new(Fence)
-		write, unwanted := f.Enter(arriving(writer, Writes, "k", 0)), f.Enter(arriving(writer, Writes, "{k}2", 0))
+		write, unwanted := f.Enter(arriving(writer, Writes, "k", 0)), f.Enter(arriving(writer, Sets, "{k}2", 0))
 		read := f.Enter(arriving(connected(), Reads, "k", 0))
 		later := f.Enter(arriving(writer, Writes, "k", 0))
 		if f.insistFor(read, began.Add(time.Hour)); read.Stage() != want || write.Launch(Prompt) != (want == Waiting) {
@@ -95,12 +95,12 @@ func TestNoCommandPassesAnotherConnectionsWriteOfItsKey(t *testing.T) {
 	}
 }
 
-func TestAScriptHoldsUpOtherKeysOnlyIfItIsPromptOrItsCallerHasHungUp(t *testing.T) {
+func TestAScriptHoldsUpItsWholeSlot(t *testing.T) {
 	for _, test := range []struct {
 		launched, hungUp bool
 		pace             Pace
 		want             Stage
-	}{{false, false, Prompt, Clear}, {true, false, Slow, Clear}, {true, true, Slow, Waiting}, {true, false, Prompt, Waiting}} {
+	}{{false, false, Prompt, Waiting}, {true, false, Slow, Waiting}, {true, true, Slow, Waiting}, {true, false, Prompt, Waiting}} {
 		for _, access := range []Access{Reads, ReadsSlot, Sets, WritesSlot} {
 			f, from := new(Fence), &Connection{HungUp: func(mono.Time) bool { return test.hungUp }}
 			if script := f.Enter(arriving(from, WritesSlot, "k", 0)); test.launched {

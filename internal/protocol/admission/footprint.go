@@ -120,8 +120,7 @@ var allInSlot = []class{promptInSlot, slowInSlot}
 
 func (c class) isOfKey() bool { return c <= takesOfKey }
 
-// conflicts says to which classes an access belongs, and which it must follow. It is in that of its key from the start,
-// and in those of its slot once it has been launched as Prompt.
+// conflicts says to which classes an access belongs, and which it must follow.
 var conflicts = [...]struct {
 	ofKey           class
 	ofSlot, follows []class

@@ -219,20 +219,6 @@ func TestAWriteThatIsPassedNeverApplies(t *testing.T) {
 	})
 }
 
-func TestACostlyScriptHoldsUpOnlyItsOwnKeysUntilItsCallerHangsUp(t *testing.T) {
-	n, g := startSlowWay(t)
-	c := call(t, g)
-	c.script("EXISTS k => 0")
-	n.holdsNext.Store(true)
-	c.send("EVAL redis.call('incr',KEYS[1]) 1 k")
-	defer n.testNode.Submit(<-n.held)
-	if !g.fences("k") || g.fences("{k}2") {
-		t.Error("just the script's key must be fenced")
-	}
-	c.Close()
-	await(t, "the slot is fenced", func() bool { return g.fences("{k}2") })
-}
-
 func TestAWriteBehindReadsIsRefusedAfterALongPause(t *testing.T) {
 	p := newPauseWatch(discard)
 	woke := p.start.Add(2 * longestGap)

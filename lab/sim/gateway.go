@@ -51,10 +51,13 @@ type piped struct {
 	doubt   admission.RetryState
 	// It reached the gateway's socket at arrived, and was read at entered. ended is when it was answered.
 	arrived, entered, ended time.Duration
-	// ahead is the writes of its connection that were unanswered when it was read.
-	ahead []*piped
+	// onlyReads is set if no write came with it. ahead is the writes of its connection that were unanswered when it was read.
+	onlyReads bool
+	ahead     []*piped
 	// launched is set until it is recalled.
 	launched bool
+	// loads has the keys that its connection has been loading at some time during its stay.
+	loads []string
 	// pace and launchedAt are those of the launch that led to its effect.
 	pace admission.Pace
 	// These are moments. effectAt is zero unless it has applied, or a read's reply has been passed on.
@@ -134,7 +137,8 @@ func (g *gateway) takeIn(from *connection) {
 	}
 	g.moment++
 	p.entered, p.enteredAt = g.now, g.moment
-	p.ticket = g.fence.Enter(admission.Arrival{Uses: p.uses, From: &from.Connection, Now: g.instant(g.now)})
+	p.ticket = g.fence.Enter(admission.Arrival{Uses: p.uses, From: &from.Connection, Now: g.instant(g.now), OnlyReads: p.onlyReads})
+	g.noteLoads(p)
 	g.say(nil, "%v is taken in at stage %d", p, p.ticket.Stage())
 	slots, order, sequence := p.uses.Slots(), &from.order, &from.sequence
 	if p.request != nil {

@@ -86,7 +86,7 @@ func (g *gateway) openConnections() {
 				read += g.upTo(750 * time.Millisecond)
 			}
 			p := g.newPiped(from, arrived, kinds)
-			from.unread = append(from.unread, p)
+			p.onlyReads, from.unread = !p.isWrite() && g.chance(0.5), append(from.unread, p)
 			g.awake(read, func() { g.takeIn(from) })
 		}
 		if g.chance(0.3) {
@@ -138,7 +138,9 @@ func (g *gateway) checkPassing(first, second *piped) {
 	case sharesSlot && second.isWrite() && second.from.hangsUp <= first.arrived:
 		g.require(false, "%v passes %v, whose caller had hung up", first, second)
 	case shows && second.enteredAt < first.enteredAt:
-		g.require(false, "%v passes %v, which had been taken in", first, second)
+		keys := namedByBoth(first, second)
+		g.require(first.enteredAt < second.launchedAt || second.pace == admission.Slow && len(keys) == 0, "%v passes %v, which was on its way", first, second)
+		g.require(g.mayPassUnsent(first, second, keys), "%v passes %v, which had been taken in", first, second)
 	}
 }
 
@@ -150,6 +152,47 @@ func namedByBoth(p, write *piped) []string {
 		bothTake := slices.Contains(p.takes, key) && slices.Contains(write.takes, key)
 		return !p.names(key) || !write.names(key) || bothTake
 	})
+}
+
+// mayPassUnsent has the cases in which a command need not wait for an unsent write, given the keys that both name.
+func (g *gateway) mayPassUnsent(p, write *piped, keys []string) bool {
+	return !slices.ContainsFunc(keys, func(key string) bool {
+		if (!p.onlyReads || len(p.ahead) > 0) && p.entered <= write.entered+g.graceOf(key, p.entered)+time.Microsecond {
+			g.reach("writers go beside each other")
+			return false
+		}
+		return !slices.Contains(write.loads, key)
+	})
+}
+
+// graceOf returns the most that a key's can be at some time. Only a write that has ended by then can have raised it.
+func (g *gateway) graceOf(key string, at time.Duration) time.Duration {
+	grace := admission.Grace
+	for _, w := range g.commands {
+		if w.over && w.ended <= at && w.isWrite() && w.names(key) {
+			grace = max(grace, 2*(w.ended-w.entered))
+		}
+	}
+	return min(grace, admission.LongestGrace)
+}
+
+// noteLoads is for a command that has just been taken in.
+func (g *gateway) noteLoads(p *piped) {
+	for _, key := range slices.Concat(p.writes, p.takes) {
+		writers, writes := map[*connection]int{}, []*piped{}
+		for _, w := range g.commands {
+			if w.enteredAt != 0 && !w.over && slices.Contains(slices.Concat(w.writes, w.takes), key) {
+				writers[w.from]++
+				writes = append(writes, w)
+			}
+		}
+		for _, w := range writes {
+			if len(writes)-len(writers) > admission.Depth && writers[w.from] > 1 {
+				g.reach("key is being loaded")
+				w.loads = append(w.loads, key)
+			}
+		}
+	}
 }
 
 // checkDeadlines comes after the gateway has insisted for some commands, and has woken those that were due.

@@ -10,13 +10,22 @@ import (
 	"github.com/brightgate/tutti/internal/base/slot"
 )
 
-// Depth tells bulk loads from ordinary use. A connection is in bulk from when it has more commands than this in the Fence until it has none.
-const Depth = 16
+const (
+	// Grace is how close together the commands of clients that write must come to count as simultaneous. Neither then waits
+	// for the other to be sent. Otherwise a busy key would take only one write for each commit.
+	// Its queue would grow without end if a write took longer than that, so a key's own grace is twice what its writes have lately
+	// taken, from Grace up to LongestGrace.
+	Grace, LongestGrace = 100 * time.Millisecond, time.Second
+	// Depth tells bulk loads from ordinary use. A connection is in bulk from when it has more commands than this in the Fence until it
+	// has none. A key is being loaded while more of its writes than this come on top of another from the same connection.
+	Depth = 16
+)
 
 // Fence makes a client's own timeout final. Such a client may go on to read its key on another connection, and need not
 // have given any sign of leaving. So a command waits until these earlier writes have applied or never will:
 //
-//   - those of other connections that name one of its keys, or may change what it sees without naming it, as a claim's release changes a pool;
+//   - those that name one of its keys, except for unsent ones that came within Grace, or with others by which a connection loads that key;
+//   - those that have been launched as Prompt, and may change what it sees without naming it, as a claim's release changes a pool;
 //   - all others of its slots that have been launched, unless their clients are its own, or are seen to be there still.
 //
 // Whoever launches a write looks for its client's hang-up afterwards. So a command that comes after a hang-up either
@@ -49,9 +58,9 @@ type Connection struct {
 	// A wrong guess only changes which of the two fails. It runs under the locks of the Fence.
 	Stuck func(write Footprint, age time.Duration, slot int) bool
 
-	// commands counts those that are in the Fence.
-	commands atomic.Int32
-	inBulk   atomic.Bool
+	// commands counts those that are in the Fence, and writes some of them.
+	commands, writes atomic.Int32
+	inBulk           atomic.Bool
 }
 
 // Arrival is a command that is being taken in.
@@ -60,6 +69,8 @@ type Arrival struct {
 	Uses Footprint
 	From *Connection
 	Now  mono.Time
+	// OnlyReads is set if no write has come together with it.
+	OnlyReads bool
 	// Room, unless nil, is the memory for its Permit. It may be used again once that has left.
 	Room *Permit
 }
@@ -93,10 +104,11 @@ func (f *Fence) Enter(a Arrival) *Permit {
 		t = new(Permit)
 	}
 	t.begin(f, a, shards)
+	mayWrite := !a.OnlyReads || writes || a.From.writes.Load() > 0
 	if q := f.everything(flushing); q != nil {
-		q.follow(t)
+		q.follow(t, mayWrite)
 	}
-	f.follow(t, a)
+	f.follow(t, a, mayWrite)
 	if writes {
 		t.uses = a.Uses
 		f.take(t)
@@ -140,15 +152,15 @@ func (f *Fence) stamp(now mono.Time) mono.Time {
 	}
 }
 
-// follow has a new permit wait for the writes in its way.
-func (f *Fence) follow(t *Permit, a Arrival) {
+// follow has a new permit wait for the writes in its way. Only one whose client may be writing has any grace.
+func (f *Fence) follow(t *Permit, a Arrival, hasGrace bool) {
 	for _, u := range a.Uses {
 		if !f.isBusy(u) {
 			continue
 		}
 		for _, c := range conflicts[u.access].follows {
 			if q := f.find(u, c); q != nil {
-				q.follow(t)
+				q.follow(t, hasGrace)
 			}
 		}
 		for _, c := range allInSlot {
@@ -159,14 +171,15 @@ func (f *Fence) follow(t *Permit, a Arrival) {
 	}
 }
 
-// take lists a new write under its keys and its slots.
+// take lists a new write under the keys that it names.
 func (f *Fence) take(t *Permit) {
+	t.from.writes.Add(1)
 	for _, u := range t.uses {
 		if class := conflicts[u.access].ofKey; class != noClass {
-			f.queueFor(u, class).take(t)
-		}
-		for _, class := range conflicts[u.access].ofSlot {
-			f.queueFor(u, class).take(t)
+			if q := f.queueFor(u, class); q.taken.add(q, t, t.entered) {
+				t.entries.counted = true
+				q.writers.count(t.from, +1)
+			}
 		}
 	}
 }
@@ -183,8 +196,13 @@ func (f *Fence) Leave(t *Permit, answered mono.Time) (wakes []func()) {
 		prefetch.Value(e.queue)
 	}
 	t.stage.Store(uint32(left))
+	for e := t.entries; e != nil && t.launched && answered > t.cleared; e = e.sibling {
+		if e.counted {
+			e.queue.noteWrite(answered.Sub(t.cleared), answered)
+		}
+	}
 	wakes = f.remove(t, answered, func(*entry) bool { return true }, nil)
-	t.from.forget()
+	t.from.forget(t)
 	t.endWait(nil)
 	t.from, t.uses, t.spare, t.room = nil, nil, nil, [len(t.room)]entry{}
 	return wakes
@@ -211,8 +229,11 @@ func (f *Fence) remove(t *Permit, answered mono.Time, goes func(*entry) bool, wa
 			link = &e.sibling
 			continue
 		}
-		if q := e.queue; e.list == &q.taken || e.list == &q.launched {
+		if q := e.queue; e.counted || e.list == &q.launched {
 			q.answered = max(q.answered, t.answered)
+		}
+		if e.counted {
+			e.queue.writers.count(t.from, -1)
 		}
 		e.unlink()
 		*link, e.sibling, gone = e.sibling, gone, e
@@ -226,13 +247,16 @@ func (f *Fence) remove(t *Permit, answered mono.Time, goes func(*entry) bool, wa
 // release ends the waits of a queue that are over, and drops it if it is empty.
 func (f *Fence) release(q *queue, wakes []func()) []func() {
 	wakes = q.release(wakes)
-	if q.taken.first == nil && q.launched.first == nil && q.live {
+	if q.writers.writes == 0 && q.launched.first == nil && q.live {
 		f.drop(q)
 	}
 	return wakes
 }
 
-func (c *Connection) forget() {
+func (c *Connection) forget(t *Permit) {
+	if t.uses != nil {
+		c.writes.Add(-1)
+	}
 	if c.commands.Add(-1) == 0 {
 		c.inBulk.Store(false)
 	}

@@ -3,6 +3,7 @@ package admission
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ const began = mono.Time(time.Hour)
 func connected() *Connection { return &Connection{HungUp: func(mono.Time) bool { return false }} }
 
 func arriving(from *Connection, access Access, key string, after time.Duration) Arrival {
-	a := Arrival{From: from, Now: began.Add(after)}
+	a := Arrival{From: from, Now: began.Add(after), OnlyReads: access < Sets}
 	a.Uses.Add(access, []byte(key))
 	return a
 }
@@ -42,7 +43,7 @@ func (f *Fence) inBulk() *Connection {
 func TestAnUnsentWriteIsWaitedForOrNeverSent(t *testing.T) {
 	for writer, want := range map[*Connection]Stage{connected(): Waiting, stuck(): Clear} {
 		f := new(Fence)
-		write, unwanted := f.Enter(arriving(writer, Writes, "k", 0)), f.Enter(arriving(writer, Sets, "{k}2", 0))
+		write, unwanted := f.Enter(arriving(writer, Writes, "k", 0)), f.Enter(arriving(writer, Writes, "{k}2", 0))
 		read := f.Enter(arriving(connected(), Reads, "k", 0))
 		later := f.Enter(arriving(writer, Writes, "k", 0))
 		if f.insistFor(read, began.Add(time.Hour)); read.Stage() != want || write.Launch(Prompt) != (want == Waiting) {
@@ -81,32 +82,54 @@ func TestAWriteThatIsLaunchedInTimeIsWaitedForUntilItIsRecalled(t *testing.T) {
 	}
 }
 
-func TestNoCommandPassesAnotherConnectionsWriteOfItsKey(t *testing.T) {
-	f, writer := new(Fence), connected()
-	for range 2 * Depth {
-		if f.Enter(arriving(writer, Sets, "k", 0)).Stage() != Clear {
-			t.Fatal("a write waits for its own connection")
-		}
-	}
-	for _, access := range []Access{Reads, Sets} {
-		if f.Enter(arriving(connected(), access, "k", 0)).Stage() != Waiting {
-			t.Errorf("access %d passes", access)
+func TestPipelinesThatArriveTogetherRunTogether(t *testing.T) {
+	for later, want := range map[time.Duration]Stage{Grace / 2: Clear, 2 * Grace: Waiting} {
+		f := new(Fence)
+		f.Enter(arriving(connected(), Sets, "k", 0))
+		if stage := f.Enter(arriving(connected(), Sets, "k", later)).Stage(); stage != want {
+			t.Errorf("a write that comes %v later is at stage %d", later, stage)
 		}
 	}
 }
 
-func TestAScriptHoldsUpItsWholeSlot(t *testing.T) {
+func TestAReadPassesOnlyTheWritesThatLoadItsKey(t *testing.T) {
+	for _, test := range []struct {
+		pipelines []int
+		want      Stage
+	}{{[]int{Depth + 1}, Waiting}, {[]int{Depth + 2}, Clear}, {[]int{Depth, Depth}, Clear}, {[]int{10 * Depth, 1}, Waiting}} {
+		f := new(Fence)
+		var all []*Permit
+		for _, length := range test.pipelines {
+			writer := connected()
+			for range length {
+				all = append(all, f.Enter(arriving(writer, Sets, "k", 0)))
+			}
+		}
+		read := f.Enter(arriving(connected(), Reads, "k", time.Second))
+		if read.Stage() != test.want {
+			t.Errorf("%+v: the read is at stage %d", test, read.Stage())
+		}
+		for _, permit := range append(all, read) {
+			f.Leave(permit, 0)
+		}
+		if f.isBusy(arriving(nil, Reads, "k", 0).Uses[0]) {
+			t.Errorf("%+v: something is left in the fence", test)
+		}
+	}
+}
+
+func TestAScriptHoldsUpOtherKeysOnlyIfItIsPromptOrItsCallerHasHungUp(t *testing.T) {
 	for _, test := range []struct {
 		launched, hungUp bool
 		pace             Pace
 		want             Stage
-	}{{false, false, Prompt, Waiting}, {true, false, Slow, Waiting}, {true, true, Slow, Waiting}, {true, false, Prompt, Waiting}} {
+	}{{false, false, Prompt, Clear}, {true, false, Slow, Clear}, {true, true, Slow, Waiting}, {true, false, Prompt, Waiting}} {
 		for _, access := range []Access{Reads, ReadsSlot, Sets, WritesSlot} {
 			f, from := new(Fence), &Connection{HungUp: func(mono.Time) bool { return test.hungUp }}
 			if script := f.Enter(arriving(from, WritesSlot, "k", 0)); test.launched {
 				script.Launch(test.pace)
 			}
-			if stage := f.Enter(arriving(connected(), access, "{k}2", time.Second/5)).Stage(); stage != test.want {
+			if stage := f.Enter(arriving(connected(), access, "{k}2", 2*Grace)).Stage(); stage != test.want {
 				t.Errorf("%+v: access %d is at stage %d", test, access, stage)
 			}
 		}
@@ -135,8 +158,8 @@ func TestACrowdOfWritersIsAskedOnlyForACommandThatHasWaited(t *testing.T) {
 func TestOnlyABulkLoadGainsTimeAndOnlyFromAnAnswerOfTheCluster(t *testing.T) {
 	f, a := new(Fence), arriving(connected(), Sets, "k", 0)
 	served, failed := f.Enter(a), f.Enter(a)
-	lone := f.Enter(arriving(connected(), Reads, "k", time.Second/5))
-	read := f.Enter(arriving(f.inBulk(), Reads, "k", time.Second/5))
+	lone := f.Enter(arriving(connected(), Reads, "k", 2*Grace))
+	read := f.Enter(arriving(f.inBulk(), Reads, "k", 2*Grace))
 	f.Leave(served, began.Add(time.Second))
 	if f.Leave(failed, 0); lone.Answered() != 0 {
 		t.Error("a lone command has gained time")
@@ -177,5 +200,27 @@ func TestAWideWriteIsWaitedForUnderItsLastKey(t *testing.T) {
 	}
 	if f.Enter(a); f.Enter(arriving(connected(), Reads, "{k}3999", time.Second)).Stage() != Waiting {
 		t.Error("a read of its last key passes it")
+	}
+}
+
+func TestABusyKeysQueueDoesNotGrowWhenItsWritesAreSlow(t *testing.T) {
+	const every, commit = 20 * time.Millisecond, 3 * Grace
+	f := new(Fence)
+	var waiting []*Permit
+	ending := map[time.Duration][]*Permit{}
+	for now := time.Duration(0); now < time.Minute; now += every {
+		for _, write := range ending[now] {
+			if took := began.Add(now).Sub(write.entered); took > 4*commit {
+				t.Fatalf("after %v, a write has taken %v", now, took)
+			}
+			f.Leave(write, began.Add(now))
+		}
+		waiting = slices.DeleteFunc(append(waiting, f.Enter(arriving(connected(), Sets, "k", now))), func(write *Permit) bool {
+			sent := write.Launch(Prompt)
+			if sent {
+				ending[now+commit] = append(ending[now+commit], write)
+			}
+			return sent
+		})
 	}
 }

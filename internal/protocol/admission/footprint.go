@@ -120,7 +120,8 @@ var allInSlot = []class{promptInSlot, slowInSlot}
 
 func (c class) isOfKey() bool { return c <= takesOfKey }
 
-// conflicts says to which classes an access belongs, and which it must follow.
+// conflicts says to which classes an access belongs, and which it must follow. It is in that of its key from the start,
+// and in those of its slot once it has been launched as Prompt.
 var conflicts = [...]struct {
 	ofKey           class
 	ofSlot, follows []class

@@ -130,6 +130,10 @@ type writeInSlot struct {
 // Those that are not go into moving, since a wide write is first in many queues.
 func (f *Fence) clearWay(q *queue, now mono.Time, moving map[writeInSlot]bool, wakes []func()) []func() {
 	for {
+		before := q.taken.first
+		if q.passLoad(); q.taken.first != before {
+			q.answered = now
+		}
 		if wakes = f.release(q, wakes); q.taken.first == nil {
 			return wakes
 		}

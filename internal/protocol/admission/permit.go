@@ -18,6 +18,8 @@ type Permit struct {
 	launched bool
 	// entered is the time, made unique.
 	entered, answered mono.Time
+	// cleared is about when it stopped Waiting.
+	cleared mono.Time
 	// awaited counts its entries that are waits.
 	awaited int
 	entries *entry
@@ -81,7 +83,10 @@ func (t *Permit) Stage() Stage {
 
 func (t *Permit) move(from, to Stage) bool { return t.stage.CompareAndSwap(uint32(from), uint32(to)) }
 
-func (t *Permit) clear() bool { return t.move(Waiting, Clear) }
+func (t *Permit) clear() bool {
+	t.cleared = max(mono.Time(t.fence.latest.Load()), t.answered)
+	return t.move(Waiting, Clear)
+}
 
 func (t *Permit) endWait(wakes []func()) []func() {
 	if s := t.sleep; s != nil {

@@ -37,6 +37,8 @@ type caller struct {
 
 	connection admission.Connection
 	delays     delays
+	// onlyReads is as in Expect.
+	onlyReads bool
 
 	mu       sync.Mutex
 	order    admission.Turns[holder]

@@ -29,7 +29,7 @@ func later(a, b time.Time) time.Time {
 
 // Expect implements resp.Upstream. After a pause, a write may still be in its socket though its caller has given up and sent a read.
 func (c *caller) Expect(onlyReads bool) (wait time.Duration) {
-	if !onlyReads {
+	if c.onlyReads = onlyReads; !onlyReads {
 		return 0
 	}
 	return c.gateway.pauses.untilDrained(time.Now())
@@ -43,7 +43,7 @@ func (c *caller) hungUpBy(by mono.Time) bool {
 // enter takes in a command.
 func (c *caller) enter(uses admission.Footprint, now time.Time, room *admission.Permit) *admission.Permit {
 	g := c.gateway
-	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), Room: room})
+	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(now), OnlyReads: c.onlyReads, Room: room})
 }
 
 // recall is for commands that are about to wait for their caller or for more turns at a node, which may take any time.
@@ -119,7 +119,7 @@ func (g *Gateway) awaitPermit(t *admission.Permit, deadline time.Time) bool {
 
 func (c *caller) enterRead(uses admission.Footprint) *admission.Permit {
 	g := c.gateway
-	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(time.Now())})
+	return g.fence.Enter(admission.Arrival{Uses: uses, From: &c.connection, Now: g.pauses.instant(time.Now()), OnlyReads: true})
 }
 
 // passFence is awaitPermit for a read.

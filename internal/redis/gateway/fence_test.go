@@ -116,7 +116,7 @@ func TestAReadOfAPoolWaitsForTheReleaseOfItsLastClaim(t *testing.T) {
 func (g *Gateway) fences(key string) bool {
 	var uses admission.Footprint
 	uses.Add(admission.Reads, []byte(key))
-	read := (&caller{gateway: g}).enter(uses, time.Now(), nil)
+	read := (&caller{gateway: g, onlyReads: true}).enter(uses, time.Now(), nil)
 	defer g.leave(read, time.Time{})
 	return read != nil
 }
@@ -219,6 +219,20 @@ func TestAWriteThatIsPassedNeverApplies(t *testing.T) {
 	})
 }
 
+func TestACostlyScriptHoldsUpOnlyItsOwnKeysUntilItsCallerHangsUp(t *testing.T) {
+	n, g := startSlowWay(t)
+	c := call(t, g)
+	c.script("EXISTS k => 0")
+	n.holdsNext.Store(true)
+	c.send("EVAL redis.call('incr',KEYS[1]) 1 k")
+	defer n.testNode.Submit(<-n.held)
+	if !g.fences("k") || g.fences("{k}2") {
+		t.Error("just the script's key must be fenced")
+	}
+	c.Close()
+	await(t, "the slot is fenced", func() bool { return g.fences("{k}2") })
+}
+
 func TestAWriteBehindReadsIsRefusedAfterALongPause(t *testing.T) {
 	p := newPauseWatch(discard)
 	woke := p.start.Add(2 * longestGap)
@@ -237,6 +251,27 @@ type unhurried struct{ *testNode }
 func (n unhurried) Submit(requests []*kv.Request) {
 	time.Sleep(10 * time.Millisecond)
 	n.testNode.Submit(requests)
+}
+
+// The pipeline stalls, and then takes longer than any one command may.
+func TestAReadHasNoPartOfADeepPipelineRefused(t *testing.T) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	n := unhurried{newTestNode(l)}
+	g := gatewayTo(t, n, l)
+	writer, reader := call(t, g), call(t, g)
+	reader.script("SET k v => OK")
+	const pairs = 200
+	n.mu.Lock()
+	time.AfterFunc(3*admission.Grace/2, n.mu.Unlock)
+	writer.send(append(slices.Repeat([]string{"SET k v", "GET k"}, pairs), "SET {k}seat ann")...)
+	writer.expect("OK", "v")
+	reader.script("GET k => v")
+	if !g.fences("{k}seat") {
+		t.Error("a read of the busy key has waited for the whole pipeline")
+	}
+	reader.insist("GET {k}seat", "ann")
+	writer.expect(append(slices.Repeat([]string{"OK", "v"}, pairs-1), "OK")...)
 }
 
 func TestKnownR67AReadIsRefusedIfItsKeyIsWrittenAtTheEndOfALongPipeline(t *testing.T) {
@@ -322,6 +357,7 @@ func TestASurveyHasNoPlaceWhileItIsAtTheFence(t *testing.T) {
 func TestACommandNeitherPassesAWriteNorWaitsBeyondItsTime(t *testing.T) {
 	_, g, _ := setUp(t)
 	defer g.leave(g.takeInWrite("k"), time.Time{})
+	time.Sleep(2 * admission.Grace)
 	var callers []*testCaller
 	for _, command := range []string{"GET k", "SET k v", "MGET k other", "MSET k v another v"} {
 		c := call(t, g)
@@ -371,3 +407,48 @@ func (n stepped) Submit(requests []*kv.Request) {
 }
 
 func (n stepped) serve(req *kv.Request) { n.testNode.Submit([]*kv.Request{req}) }
+
+// The node serves the early writes of a run, and turns down the others.
+func TestAReadDoesNotWaitForTheRestOfACostlyRunToBeSentAgain(t *testing.T) {
+	const early = 2 * admission.Depth
+	t.Parallel()
+	l := listenAnywhere(t)
+	n := stepped{newTestNode(l), slot.Of("k"), make(chan *kv.Request, maxRun)}
+	g := gatewayTo(t, n, l)
+	c := call(t, g)
+	c.script("EXISTS other => 0")
+	// The writes gather behind a costly one, and so travel as one costly run.
+	c.send("SET k " + strings.Repeat("l", costlyBytes))
+	ahead := <-n.held
+	c.send(append(slices.Repeat([]string{"SET {k}2 v"}, early+1), "SET other v")...)
+	another := call(t, g)
+	await(t, "all have been taken in", func() bool {
+		another.send("EXISTS other")
+		return another.reply() == "1"
+	})
+	n.serve(ahead)
+	next := <-n.held
+
+	var uses admission.Footprint
+	uses.Add(admission.Reads, []byte("{k}2"))
+	reader := &caller{gateway: g}
+	read := reader.enterRead(uses)
+	defer g.leave(read, time.Time{})
+	if g.awaitPermit(read, time.Now().Add(4*soonestInsist)) {
+		t.Error("the read has passed a write that is under way")
+	}
+	for range early {
+		n.serve(next)
+		next = <-n.held
+	}
+	next.Finish(kv.Late, 0)
+	again := <-n.held
+	if !g.awaitPermit(read, time.Now().Add(answerWithin/2)) {
+		t.Error("the read waits for a write that was sent again after it came")
+	}
+	if reader.passFence(uses, time.Now().Add(4*soonestInsist)) {
+		t.Error("a later read has passed the write that is under way again")
+	}
+	n.serve(again)
+	c.expect(slices.Repeat([]string{"OK"}, early+3)...)
+}

@@ -274,6 +274,39 @@ func TestAReadHasNoPartOfADeepPipelineRefused(t *testing.T) {
 	writer.expect(append(slices.Repeat([]string{"OK", "v"}, pairs-1), "OK")...)
 }
 
+// The writer's own timeout comes while its pipeline is under way. It keeps that connection, and reads on another.
+func TestKnownK15AReadPassesAWriteOfAKeyThatIsBeingLoaded(t *testing.T) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	n := stepped{newTestNode(l), slot.Of("k"), make(chan *kv.Request, maxRun)}
+	g := gatewayTo(t, n, l)
+	var hurry atomic.Bool
+	go func() {
+		for req := range n.held {
+			if !hurry.Load() {
+				time.Sleep(100 * time.Millisecond)
+			}
+			n.serve(req)
+		}
+	}()
+	writer, reader := call(t, g), call(t, g)
+	pipeline := append(slices.Repeat([]string{"SET k free", "GET k"}, 100), "SET k held", "SET {k}last 1")
+	writer.send(pipeline...)
+	await(t, "all has been taken in", func() bool { return g.fences("{k}last") })
+	reader.send("GET k")
+	before := reader.reply()
+	hurry.Store(true)
+	for range pipeline {
+		writer.reply()
+	}
+	reader.send("GET k")
+	var failure error
+	if after := reader.reply(); !strings.HasPrefix(before, "NOTAPPLIED") && before != after {
+		failure = errors.New("the key read as " + before + ", and a write that had been taken in earlier has made it " + after)
+	}
+	knownbug.Expect(t, "K15", failure)
+}
+
 func TestKnownR67AReadIsRefusedIfItsKeyIsWrittenAtTheEndOfALongPipeline(t *testing.T) {
 	t.Parallel()
 	l := listenAnywhere(t)

@@ -46,6 +46,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [f25](f25-an-old-disk-condemns-good-ones.md), [f26](f26-old-disks-elect.md), [f27](f27-recover-trusts-an-old-disk.md), [f28](f28-recover-on-an-old-view.md), [f29](f29-newcomers-oust-on-an-old-view.md) | a false veto, and old disks and views that were trusted |
 | [g11](g11-a-machine-resumed-with-its-memory.md) | a machine that is resumed with its memory, and how the simulator makes one |
 | [f30](f30-hung-disks-have-no-veto.md), [f31](f31-a-verdict-releases-a-sale.md) | two limits: neighbours whose disks hung, and a verdict that undoes a sale |
+| [k15-an-exact-fence](k15-an-exact-fence.md) | a fence without exceptions: built, timed and taken out again |
 
 | Release 0.5.0 | |
 |---|---|

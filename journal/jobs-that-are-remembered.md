@@ -33,6 +33,17 @@ A command that stalls before its first answer looks like one that started later.
 
 The closures have a new form, which waits for version 4. Keeping the old mechanism for version 3 would have kept five ways to lose data, so jobs are refused until `tutti upgrade finalize`. A node also refuses the orders of 0.5.0's command line. An old closure is read as one with no command and generation zero. A backup gets format 5 only from version 4 on, so a cluster that goes back can still read its own.
 
+## What it costs
+
+A job has two more rounds over the ensembles, and a small show's time is nearly all rounds. Three nodes with 4,096 ensembles shared four cores of a busy host with the command, which imported and deleted a CSV file of 60,000 keys. The releases took turns, each on a fresh cluster.
+
+| | Import | Delete |
+|---|---|---|
+| 0.5.0 | 3.7, 2.8 and 3.4 s | 3.7, 2.7 and 2.8 s |
+| Now | 6.1, 4.7 and 4.6 s | 4.7, 3.8 and 3.9 s |
+
+Only one of those rounds falls in the time for which the prefix is closed.
+
 ## Wrong guesses
 
 - **That a delete which finds no keys need do nothing.** An earlier delete that had stalled then deleted later sales. It now leaves a record.

@@ -39,6 +39,9 @@ func (o Operator) AcceptLoss(ctx context.Context, opt LossOptions) error {
 		return errors.New("no ensemble has lost a majority of its disks, so there is nothing to give up; `tutti status` says what to do about anything that is unavailable")
 	}
 	o.print().atRisk(status, ids)
+	if slices.ContainsFunc(status.Nodes, func(n *admin.NodeStatus) bool { return n.Zone != status.Nodes[0].Zone }) {
+		o.say("They restart on the nodes that are left, even if that gives one zone a majority, or breaks --peers-in. To avoid that, start new nodes first.")
+	}
 	if !opt.Confirmed {
 		return errors.New("nothing has changed; once you have made sure of that, and accept the loss, run the command again with --yes")
 	}

@@ -52,7 +52,9 @@ function alerts(o) {
       h('ol', steps.map(step => h('li', advice(step))))));
   }
   if (o.lost_zone) all.push(h('div.alert.warn', h('span', `Zone ${o.lost_zone} is lost`), h('span', 'The others stand in for it. Its peers move back when it returns.')));
-  if (o.healing_lacks_room) all.push(h('div.alert.warn', h('span', 'Healing stops short'), h('span', sentence(o.healing_lacks_room))));
+  for (const why of [o.healing_lacks_room, o.healing_lacks_zones]) {
+    if (why) all.push(h('div.alert.warn', h('span', 'Healing stops short'), h('span', sentence(why))));
+  }
   if (o.outdated) all.push(h('div.alert.warn', h('span', 'May be out of date'), h('span', sentence(o.outdated)), h('span', 'Open the console of another node too.')));
   if (o.returned) all.push(h('div.alert.warn', h('span', 'Lost, but running'), h('span', `${o.returned.why}.`), advice(o.returned.remedy)));
   for (const closed of o.closed_prefixes ?? []) {

@@ -18,6 +18,15 @@ A leap goes to 128 numbers for each millisecond since 1970. That keeps ids below
 
 **A wrong guess.** We first meant to leap at the restore itself. A reader would then see a backlog in every idle ensemble, fetch nothing, and try again for ever. So a leap belongs to the entry after it, and moves no position until that is written.
 
-**What it costs a reader.** Across a leap, a backlog looks endless, and one such ensemble would take a whole reply's count for a single entry. Those ensembles now share the count. A reader of 0.5.0 crosses about one leap in each reply.
+**What it costs a reader.** Across a leap, a backlog looks endless, and one such ensemble would take a whole reply's count for a single entry. Those ensembles now share the count. Our first version still chose only 64 of them at a time, and moved on by one.
+
+These are single runs on four shared cores, with 4,096 ensembles and `COUNT 500`. A restored group read the backup's 10,000 entries, behind 10,000 new sales in all ensembles.
+
+| The backup's entries | 0.5.0, without leaps | First version | Now |
+|---|--:|--:|--:|
+| In all ensembles | 53 replies, 0.5 s | 3,645 replies, 15.6 s | 46 replies, 0.5 s |
+| In one | 34 replies, 0.7 s | not run | 369 replies, 2.3 s |
+
+By the code, a reader of 0.5.0 crosses about one leap in each reply.
 
 **What remains.** The leap goes by the generation or, for a reused name, by the time of day. With wrong clocks, numbers can still fall.

@@ -269,7 +269,7 @@ func (v *view) candidates(count int, except []feed.Span) []int {
 			trimmed = append(trimmed, ensemble)
 		case v.sources[ensemble].backlog() > 0:
 			if others = append(others, ensemble); count > 0 {
-				v.turn, count = ensemble+1, count-v.sources[ensemble].run()
+				v.turn, count = ensemble+1, count-v.sources[ensemble].sure()
 			}
 		}
 	}
@@ -278,6 +278,14 @@ func (v *view) candidates(count int, except []feed.Span) []int {
 
 // run returns how many entries one reader may get from the source at once.
 func (s *source) run() int { return int(min(s.backlog(), feed.MaxRun)) }
+
+// sure returns how many of those it is known to have. Numbers that leap may stand for a single entry.
+func (s *source) sure() int {
+	if s.backlog() > mostEntries {
+		return 1
+	}
+	return s.run()
+}
 
 // choose returns the first few candidates, which seem to have so many entries, and the oldest entry of each.
 func (v *view) choose(candidates []int, count int) (chosen []feed.Cursor, firsts []uint64) {
@@ -288,7 +296,7 @@ func (v *view) choose(candidates []int, count int) (chosen []feed.Cursor, firsts
 		if count <= 0 && len(chosen) >= leastChosen && s.first <= s.acknowledged {
 			break
 		}
-		chosen, firsts, count = append(chosen, feed.Cursor{Ensemble: ensemble}), append(firsts, s.first), count-s.run()
+		chosen, firsts, count = append(chosen, feed.Cursor{Ensemble: ensemble}), append(firsts, s.first), count-s.sure()
 	}
 	return chosen, firsts
 }
@@ -313,10 +321,8 @@ func (v *view) plan(cursors []feed.Cursor, count int) (spans []feed.Span) {
 	for i := 0; i < len(cursors) && count > 0; i++ {
 		s := &v.sources[cursors[i].Ensemble]
 		span := feed.Span{Ensemble: cursors[i].Ensemble, From: s.delivered, Count: min(s.run(), count)}
-		if s.backlog() > mostEntries {
-			// Its numbers leap, and may stand for a single entry. So it gets only its share.
-			span.Count = min(span.Count, max(count/(len(cursors)-i), 1))
-		}
+		// One whose numbers leap gets only its share.
+		span.Count = min(span.Count, max(s.sure(), count/(len(cursors)-i)))
 		spans, count = append(spans, span), count-span.Count
 	}
 	return spans

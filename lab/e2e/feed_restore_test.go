@@ -154,6 +154,32 @@ func TestARestoredGroupThatWaitsForAPendingEntryGetsNull(t *testing.T) {
 	}
 }
 
+// Across a leap every ensemble seems to have endless entries, which must not leave a reply to the few of one.
+func TestARestoredGroupCatchesUpInFullRepliesBesideASale(t *testing.T) {
+	const entries = 1000
+	f, backup := startFed(t, devcluster.Config{Nodes: 3, Ensembles: 256}, "--max-memory 16MB"), filepath.Join(t.TempDir(), "backup")
+	sell := func(f fed) {
+		for i := range entries / 100 {
+			pipe := f.stock.Pipeline()
+			for j := range 100 {
+				pipe.Set(f.ctx, fmt.Sprint("hall:", i, ":", j), 1, 0)
+			}
+			_, err := pipe.Exec(f.ctx)
+			devtest.Must(t, err)
+		}
+	}
+	sell(f)
+	f.tutti("backup " + backup)
+	r, replies := f.restored(backup), 0
+	sell(r)
+	for got := 0; got < entries; replies++ {
+		got += len(r.read("c", ">", 500))
+	}
+	if replies > 50 {
+		t.Errorf("%d entries take %d replies", entries, replies)
+	}
+}
+
 func TestABackupHasTheFeedsAsTheyWereLastSet(t *testing.T) {
 	f, backup := startFed(t, devcluster.Config{Nodes: 3, Ensembles: 16}, "--max-memory 16MB"), filepath.Join(t.TempDir(), "backup")
 	f.tutti("feed add gone --prefix other: --max-memory 1MB")

@@ -141,7 +141,7 @@ func buyAndReturn(t till, buyer int, closed *atomic.Bool) map[string][]seatChang
 			history[a] = append(history[a], seatChange{cause: "expired"})
 			history[b] = append(history[b], seatChange{cause: "expired"})
 		default:
-			ok := do("set", sold, "IFEQ", a, hold, "SET", a, sold, "SET", b, sold) && do("deleted", "", "IFEQ", a, sold, "DEL", a, "DEL", b)
+			ok := do("set", sold, "IFEQ", a, hold, "IFEQ", b, hold, "SET", a, sold, "SET", b, sold) && do("deleted", "", "IFEQ", a, sold, "IFEQ", b, sold, "DEL", a, "DEL", b)
 			expect("B2", ok || !answered, "the only buyer of %s was refused a confirm or a refund of %s", a, hold)
 		}
 	}

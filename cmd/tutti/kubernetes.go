@@ -15,9 +15,7 @@ import (
 
 // kubernetesCommand has the steps that deploy/kubernetes would otherwise need a shell and kubectl for.
 func kubernetesCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "kubernetes", Short: "Steps that the manifests in deploy/kubernetes run"}
-	cmd.AddCommand(initOnceCommand(), prepareCommand(), listeningCommand())
-	return cmd
+	return groupCommand("kubernetes", "Steps that the manifests in deploy/kubernetes run", initOnceCommand(), prepareCommand(), listeningCommand())
 }
 
 func initOnceCommand() *cobra.Command {

@@ -44,13 +44,12 @@ func (o Operator) describeCluster(ctx context.Context) (*admin.Transfer, *backup
 		return nil, nil, rpc.Refuse("%v", compat.Release.Check(cluster.Version))
 	}
 	m := &backup.Manifest{Cluster: cluster.Cluster.String(), Ensembles: cluster.Ensembles, Peers: cluster.Peers, Closed: cluster.Closed}
-	m.Settings = &backup.Settings{Lease: cluster.Lease, HealAfter: cluster.HealAfter, ResumeAfter: cluster.ResumeAfter, ResumeWithMajority: cluster.ResumeWithMajority, Version: cluster.Version}
-	m.Settings.Generation, m.Settings.Zoning = cluster.Generation, cluster.Zoning
+	m.Settings = &backup.Settings{Lease: cluster.Lease, Version: cluster.Version, Generation: cluster.Generation}
 	m.Users, err = o.usersToSave(ctx)
 	return cluster, m, err
 }
 
-// refreshSettings follows a cut, since the node that described the cluster may be cut off from the root.
+// refreshSettings fills in those that can change. It follows a cut, since the node that described the cluster may be cut off from the root.
 func refreshSettings(m *backup.Manifest, cluster *admin.Transfer) {
 	m.Settings.HealAfter, m.Settings.ResumeAfter, m.Settings.Zoning = cluster.HealAfter, cluster.ResumeAfter, cluster.Zoning
 	m.Settings.ResumeWithMajority, m.Feeds = cluster.ResumeWithMajority, cluster.Feeds

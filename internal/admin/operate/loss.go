@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -82,18 +83,12 @@ func (o Operator) AcceptLoss(ctx context.Context, opt LossOptions) error {
 }
 
 func (p printer) atRisk(s *admin.Status, ids []quorum.EnsembleID) {
-	var ranges []string
-	ensembles, run := 0, admin.View{}
+	var lost backup.Slots
+	ensembles := 0
 	for _, e := range s.Details {
-		if e.ID == quorum.Root || !slices.Contains(ids, e.ID) {
-			continue
+		if e.ID != quorum.Root && slices.Contains(ids, e.ID) {
+			lost, ensembles = lost.With(e.Slots[0], e.Slots[1]), ensembles+1
 		}
-		if ensembles++; run.Slots != nil && run.Slots[1]+1 == e.Slots[0] {
-			run.Slots[1], ranges = e.Slots[1], ranges[:len(ranges)-1]
-		} else {
-			run.Slots = slices.Clone(e.Slots)
-		}
-		ranges = append(ranges, slots(run))
 	}
 	p.say(`Most of the disks of %s are lost. Each would restart from its surviving peers, or empty
 if it has none. Any acknowledged write to these slots may be lost: a sold seat may show as free,
@@ -101,7 +96,7 @@ and a released one as held. Versions handed out before are never used again.
 If the lost disks still exist, do not go on: start their nodes on them instead, which loses nothing.
 
 Slots: %s
-`, count(ensembles, "ensemble"), cmp.Or(strings.Join(ranges, " "), "none"))
+`, count(ensembles, "ensemble"), cmp.Or(lost.String(), "none"))
 	if slices.Contains(ids, quorum.Root) {
 		var known []string
 		for _, n := range s.Nodes {

@@ -76,13 +76,9 @@ func (p printer) hottest(m *activity.Moment) {
 	for _, c := range m.Clients {
 		clients = append(clients, item(activity.Describe(c.Of), c.Load, c.Example))
 	}
-	show := func(title string, rows []string) {
-		if len(rows) > 0 {
-			p.table(row(title, "SHARE", "REQUESTS/S", "WRITES/S", "KIB/S", "FOR EXAMPLE"), rows)
-		}
-	}
-	show("TAG", tags)
-	show("CLIENT", clients)
+	columns := row("SHARE", "REQUESTS/S", "WRITES/S", "KIB/S", "FOR EXAMPLE")
+	p.table(row("TAG", columns), tags)
+	p.table(row("CLIENT", columns), clients)
 }
 
 func ms(millis float64) string { return fmt.Sprintf("%.2f ms", millis) }

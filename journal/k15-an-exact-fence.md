@@ -10,9 +10,9 @@ We only deleted, in two steps. A command still does not wait for its own connect
 
 | Design | Commit | What it deletes |
 |---|---|---|
-| With exceptions | @NOW@ | |
-| Exact by key | @KEY@ | The grace, and the exception for loads |
-| Exact | @ALL@ | Also the exception for scripts, scans and releases of claims |
+| With exceptions | 9136cc9b | |
+| Exact by key | 9c64da1c | The grace, and the exception for loads |
+| Exact | 1374673b | Also the exception for scripts, scans and releases of claims |
 
 The exact fence is 84 lines shorter. `sim.TestGateways` passes with it, and then excuses no pass at all.
 

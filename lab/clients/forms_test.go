@@ -22,8 +22,7 @@ func TestRepliesAboutTheServerHaveTheFormsOfRedis(t *testing.T) {
 			return tutti.do(t, strings.Fields(command)...), redis.do(t, strings.Fields(command)...)
 		}
 		both("HELLO " + protocol)
-		both("CLIENT SETINFO LIB-NAME go-redis")
-		for _, command := range []string{"INFO", "INFO server", "CLIENT INFO", "CLIENT LIST", "CLUSTER INFO", "CLUSTER NODES", "CLUSTER MYID"} {
+		for _, command := range []string{"INFO", "INFO server", "CLIENT INFO", "CLIENT LIST"} {
 			ours, theirs := both(command)
 			if ours[0][0] != theirs[0][0] || strings.HasPrefix(ours[0], `="txt:`) != strings.HasPrefix(theirs[0], `="txt:`) {
 				t.Errorf("%s begins with %.20s, and in Redis with %.20s", command, ours[0], theirs[0])

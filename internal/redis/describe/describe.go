@@ -1,4 +1,4 @@
-// Package describe answers the commands by which Redis clients ask what a server is like: COMMAND, CONFIG, ROLE and CLUSTER.
+// Package describe answers the commands by which Redis clients ask what a server is like: COMMAND, CONFIG and ROLE.
 package describe
 
 import (

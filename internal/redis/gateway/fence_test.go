@@ -274,8 +274,8 @@ func TestAReadHasNoPartOfADeepPipelineRefused(t *testing.T) {
 	writer.expect(append(slices.Repeat([]string{"OK", "v"}, pairs-1), "OK")...)
 }
 
-// The writer's own timeout comes while its pipeline is under way. It keeps that connection, and reads on another.
-func TestKnownK15AReadPassesAWriteOfAKeyThatIsBeingLoaded(t *testing.T) {
+// slowGateway returns one whose node takes long over each request in the slot of k, until it is told to hurry.
+func slowGateway(t *testing.T) (*Gateway, *atomic.Bool) {
 	t.Parallel()
 	l := listenAnywhere(t)
 	n := stepped{newTestNode(l), slot.Of("k"), make(chan *kv.Request, maxRun)}
@@ -284,11 +284,17 @@ func TestKnownK15AReadPassesAWriteOfAKeyThatIsBeingLoaded(t *testing.T) {
 	go func() {
 		for req := range n.held {
 			if !hurry.Load() {
-				time.Sleep(100 * time.Millisecond)
+				time.Sleep(200 * time.Millisecond)
 			}
 			n.serve(req)
 		}
 	}()
+	return g, &hurry
+}
+
+// The writer's own timeout comes while its pipeline is under way. It keeps that connection, and reads on another.
+func TestKnownK15AReadPassesAWriteOfAKeyThatIsBeingLoaded(t *testing.T) {
+	g, hurry := slowGateway(t)
 	writer, reader := call(t, g), call(t, g)
 	pipeline := append(slices.Repeat([]string{"SET k free", "GET k"}, 100), "SET k held", "SET {k}last 1")
 	writer.send(pipeline...)
@@ -308,19 +314,7 @@ func TestKnownK15AReadPassesAWriteOfAKeyThatIsBeingLoaded(t *testing.T) {
 }
 
 func TestKnownR67AReadIsRefusedIfItsKeyIsWrittenAtTheEndOfALongPipeline(t *testing.T) {
-	t.Parallel()
-	l := listenAnywhere(t)
-	n := stepped{newTestNode(l), slot.Of("k"), make(chan *kv.Request, maxRun)}
-	g := gatewayTo(t, n, l)
-	var hurry atomic.Bool
-	go func() {
-		for req := range n.held {
-			if !hurry.Load() {
-				time.Sleep(200 * time.Millisecond)
-			}
-			n.serve(req)
-		}
-	}()
+	g, hurry := slowGateway(t)
 	writer, reader := call(t, g), call(t, g)
 	pipeline := append(slices.Repeat([]string{"SET k v", "GET k"}, 100), "SET {k}seat ann")
 	writer.send(pipeline...)

@@ -177,7 +177,12 @@ func (d frontAdapter) Open(socket net.Conn, sender *resp.Sender, charged *fair.A
 func (d frontAdapter) ChecksPasswords() bool { return d.cfg.ClusterTLS != nil }
 
 // Stalled implements resp.Gateway.
-func (d frontAdapter) Stalled(now time.Time) time.Duration { return d.pauses.stalled(now) }
+func (d frontAdapter) Stalled(now time.Time) time.Duration {
+	if stall := d.pauses.stallBefore(now); stall != nil {
+		return gap{stall.from, now}.length()
+	}
+	return 0
+}
 
 // Address implements resp.Gateway.
 func (d frontAdapter) Address(socket net.Conn) (host string, port int) {

@@ -50,8 +50,6 @@ type mirrors struct {
 
 	mu    sync.Mutex // taken before a mirror's
 	known map[mirrorID]*mirror
-	// wanted has, for each mirror that is yet to be opened, a way to end the wait of each caller that would open it.
-	wanted map[mirrorID]map[*context.CancelFunc]struct{}
 }
 
 func newMirrors(ledger *fair.Ledger) *mirrors {
@@ -59,7 +57,6 @@ func newMirrors(ledger *fair.Ledger) *mirrors {
 		memory:  ledger.NewPool(maxMirroredBytes, 0),
 		opening: ledger.NewQueue(fair.Capacity{Rate: 1}),
 		known:   make(map[mirrorID]*mirror),
-		wanted:  make(map[mirrorID]map[*context.CancelFunc]struct{}),
 	}
 }
 
@@ -139,7 +136,8 @@ func (c *caller) trySubscribe(ctx context.Context, prefix string, borrow func(in
 		return nil, nil
 	}
 	all, id := c.gateway.mirrors, mirrorID{cluster, prefix}
-	if !all.await(ctx, id, c.charged) {
+	// A crowd that waits to open the same mirror finds it at the next try, so few of them pay.
+	if !all.has(id) && !all.opening.Enter(ctx, c.charged, time.Duration(id.ensembles())*perEnsembleOpened) {
 		return nil, nil
 	}
 	return all.subscribe(id, c.charged, borrow)
@@ -153,28 +151,10 @@ func (id mirrorID) ensembles() int {
 	return id.cluster.Ensembles()
 }
 
-// await waits until a mirror exists, or this caller may open it. Of all who wait for one, only the first to get its turn pays.
-func (all *mirrors) await(ctx context.Context, id mirrorID, charged *fair.Account) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (all *mirrors) has(id mirrorID) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.known[id] != nil {
-		return true
-	}
-	if all.wanted[id] == nil {
-		all.wanted[id] = make(map[*context.CancelFunc]struct{})
-	}
-	all.wanted[id][&cancel] = struct{}{}
-
-	all.mu.Unlock()
-	entered := all.opening.Enter(ctx, charged, time.Duration(id.ensembles())*perEnsembleOpened)
-	all.mu.Lock()
-
-	if delete(all.wanted[id], &cancel); len(all.wanted[id]) == 0 {
-		delete(all.wanted, id)
-	}
-	return entered || all.known[id] != nil
+	return all.known[id] != nil
 }
 
 func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(int) bool) (*subscription, error) {
@@ -203,9 +183,6 @@ func (all *mirrors) subscribe(id mirrorID, charged *fair.Account, borrow func(in
 	if !known {
 		m.paid = m.bytes
 		all.known[id] = m
-		for endWait := range all.wanted[id] {
-			(*endWait)()
-		}
 		ctx, stop := context.WithCancel(context.Background())
 		m.stop = stop
 		go m.run(ctx, id.cluster.WatchWithin(ctx, id.prefix, m.grow))

@@ -7,10 +7,10 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 )
 
-func TestSubscribersWhoWaitForOneWatchPayForItOnce(t *testing.T) {
+func TestSubscribersWhoWaitForOneWatchDoNotEachPayForIt(t *testing.T) {
 	t.Parallel()
 	_, g := startWatchedNode(t)
-	// Opening a watch uses up the allowance for a third of a second, and a subscriber waits for only four times that.
+	// Opening a watch uses up the allowance for a third of a second, so it would take the crowd over six seconds to pay.
 	const each = time.Second / 3
 	g.mirrors.mu.Lock()
 	g.mirrors.opening = g.front.Ledger.NewQueue(fair.Capacity{Rate: float64(perEnsembleOpened) / float64(each)})
@@ -18,6 +18,7 @@ func TestSubscribersWhoWaitForOneWatchPayForItOnce(t *testing.T) {
 	deafCaller(t, g, "SUBSCRIBE watch:"+watchedPrefix+"another").awaitMessage("snapshot")
 
 	var crowd []*testCaller
+	began := time.Now()
 	for range 20 {
 		crowd = append(crowd, deafCaller(t, g, "SUBSCRIBE watch:"+watchedPrefix))
 	}
@@ -26,6 +27,9 @@ func TestSubscribersWhoWaitForOneWatchPayForItOnce(t *testing.T) {
 			t.Fatalf("subscriber %d got %q (%v)", i, reply, err)
 		}
 		c.awaitMessage("snapshot")
+	}
+	if took := time.Since(began); took > 10*each {
+		t.Errorf("the crowd has waited for %v", took)
 	}
 }
 

@@ -86,28 +86,22 @@ func (p *pauseWatch) sleptOn(received, now time.Time) bool {
 	return gap{*p.pulse.Load(), now}.length() > longestGap || p.pause.Load().mayHaveHeld(received)
 }
 
-// stalled returns for how long input that is read now may have sat in its socket through a stall.
-func (p *pauseWatch) stalled(now time.Time) time.Duration {
-	if open := (gap{*p.pulse.Load(), now}).length(); open > longestStall {
-		return open
+// stallBefore returns the stall through which input that is read now may have sat in its socket, or nil.
+func (p *pauseWatch) stallBefore(now time.Time) *gap {
+	if open := (gap{*p.pulse.Load(), now}); open.length() > longestStall {
+		return new(open)
 	}
 	if last := p.stall.Load(); last.mayHaveHeld(now) {
-		return gap{last.from, now}.length()
+		return last
 	}
-	return 0
+	return nil
 }
 
 // untilDrained returns for how much longer the sockets may hold writes that have sat out a stall, and will still be sent.
 // Those that have sat out a pause are refused if they are read in time, so then nothing may delay the reading.
 func (p *pauseWatch) untilDrained(now time.Time) time.Duration {
-	if p.sleptOn(now, now) {
-		return 0
-	}
-	if (gap{*p.pulse.Load(), now}).length() > longestStall {
-		return drainTime
-	}
-	if last := p.stall.Load(); last.mayHaveHeld(now) {
-		return drainTime - now.Sub(last.to)
+	if stall := p.stallBefore(now); stall != nil && !p.sleptOn(now, now) {
+		return drainTime - now.Sub(stall.to)
 	}
 	return 0
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/redis/command"
-	"github.com/brightgate/tutti/internal/redis/describe"
 	"github.com/brightgate/tutti/internal/redis/wire"
 )
 
@@ -60,6 +59,39 @@ var (
 
 // cluster serves CLUSTER.
 func (c *conn) cluster(args command.Args) *wire.Error {
+	asksForMap := len(args) == 2 && wire.Is(args[1], "slots")
+	switch {
+	case asksForMap && strings.HasPrefix(c.name, "ioredis-cluster("):
+		// Without a map it would try for ever, and its calls would hang. This one has only a replica, to which it sends READONLY first.
+		c.adviseOnce(errIoredisCluster.Text)
+		c.writeMap(func() { wire.WriteArray(c.out, "", 0) }, c.writeSelf)
+	case wire.Is(args[1], "info") && c.signs.tookDecoy():
+		c.out.Verbatim("") // After an error it would start again.
+	case c.server.isNode():
+		return errNotGateway
+	case len(args) == 3 && wire.Is(args[1], "keyslot"):
+		c.out.Int(int64(slot.Of(args[2])))
+	case asksForMap && c.signs.getsMap():
+		c.writeMap(c.writeSelf)
+	case c.signs.getsMap():
+		return command.ErrSubcommand(args)
+	default:
+		if c.signs.library != "rueidis" {
+			c.adviseOnce("a client has asked for a map of slots, and is refused: use its library's plain client") // Most libraries hide the error.
+		}
+		return errNoCluster
+	}
+	return nil
+}
+
+// writeMap replies to CLUSTER SLOTS with one shard, whose first node is its primary.
+func (c *conn) writeMap(nodes ...any) {
+	c.out.Array(1)
+	wire.WriteArray(c.out, append([]any{0, slot.Count - 1}, nodes...)...)
+}
+
+// writeSelf writes this server as a node of a map. Gateways are interchangeable, so they all have the same name.
+func (c *conn) writeSelf() {
 	var host string
 	var port int
 	if !c.server.isNode() {
@@ -67,24 +99,7 @@ func (c *conn) cluster(args command.Args) *wire.Error {
 	} else if at, isTCP := c.socket.LocalAddr().(*net.TCPAddr); isTCP {
 		host, port = at.IP.String(), at.Port
 	}
-	switch {
-	case wire.Is(args[1], "slots") && strings.HasPrefix(c.name, "ioredis-cluster("):
-		// Without a map it would try for ever, and its calls would hang. This one has only a replica, to which it sends READONLY first.
-		c.adviseOnce(errIoredisCluster.Text)
-		c.out.Array(1)
-		wire.WriteArray(c.out, 0, slot.Count-1, func() { wire.WriteArray(c.out, "", 0) }, func() { wire.WriteArray(c.out, host, port, describe.GatewayID) })
-		return nil
-	case wire.Is(args[1], "info") && c.signs.tookDecoy():
-		c.out.Verbatim("") // After an error it would start again.
-		return nil
-	case c.server.isNode():
-		return errNotGateway
-	case c.signs.getsMap() || wire.Is(args[1], "keyslot"):
-		return describe.Cluster(c.out, args, host, port)
-	case c.signs.library != "rueidis":
-		c.adviseOnce("a client has asked for a map of slots, and is refused: use its library's plain client") // Most libraries hide the error.
-	}
-	return errNoCluster
+	wire.WriteArray(c.out, host, port, "0000000000000001000000000000000000000000")
 }
 
 func (c *conn) adviseOnce(advice string) {

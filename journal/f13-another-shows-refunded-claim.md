@@ -15,8 +15,8 @@ An independent test found it. Two shows that share a car park were moved one aft
 
 Between the two imports the refunded claim still reads as sold, which no design can help. Backups leave the hidden entries out, so after a restore the second import is refused for "other keys", as before.
 
-One order of moves is left. Show B takes from a pool that has show A's prefix, and is moved first. If its claim is refunded in the new cluster but stays at the source, A's import brings it back. Leaving it out would oversell the pool if B had gone on selling at the source, and the file cannot tell those apart. A's replay must release it, or B must be deleted at the source before A's backup.
+The first fix missed one order of moves. Show B takes from a pool that has show A's prefix, and is moved first. A claim of B that was then refunded in the new cluster came back with A. So a pool that an import makes outside its prefix is noted too, until a delete removes it, and its own show's import leaves out the claims of shows that have moved. It writes all others, since the pool has gone on selling at the source.
 
-**Tests.** `bulk.TestAShowsOwnExportReplacesTheCopiesThatAnothersHasBrought` and `bulk.TestAClaimThatIsNoCopyFromTheSameClusterIsNeverReplaced`.
+**Tests.** `bulk.TestAShowsOwnExportReplacesTheCopiesThatAnothersHasBrought`, `bulk.TestAPoolThatCameAheadOfItsShowKeepsItsOtherClaimsAsTheyAreHere` and `bulk.TestAClaimThatIsNoCopyFromTheSameClusterIsNeverReplaced`.
 
-**Cost.** One small entry stays for each batch of up to 128 copies.
+**Cost.** One small entry stays for each batch of up to 128 copies, and for each such pool.

@@ -28,7 +28,7 @@ func (s *Step) put(tx kv.Raw, held *kv.Closure, items []Item, timersFrom elapsed
 			item.Timer = table.Duration(timersFrom + elapsed.Time(min(item.Timer.End(), table.LatestEnd-int64(timersFrom))))
 		}
 		pool := item.PoolKey()
-		if item.Form != 0 && !s.isInside(pool) && s.hasStayed(tx, held, &item) && !s.isInside(item.Key) {
+		if item.Form != 0 && s.hasStayed(tx, held, &item) && !s.isInside(item.Key) {
 			continue
 		}
 		var err error
@@ -44,11 +44,16 @@ func (s *Step) put(tx kv.Raw, held *kv.Closure, items []Item, timersFrom elapsed
 	}
 }
 
-// hasStayed is for an item whose pool lies outside the prefix. If that has stayed here, so have its other claims, and those that are
-// missing have been released. Otherwise it is made now, with the file's capacity, and closed with the prefix. A pool that takes have
-// made may have ended with its claims, so it counts as having stayed wherever those have been.
+// hasStayed reports whether an item's pool has stayed here. So have its claims outside the prefix then, and those that are missing have
+// been released. One outside the prefix that has not is made now, with the file's capacity, and closed with the prefix. One that
+// takes have made may have ended with its claims, so it counts wherever those have been. One with the prefix counts only if it came
+// ahead, and only for the shows that have moved, since it has gone on selling at the source.
 func (s *Step) hasStayed(tx kv.Raw, held *kv.Closure, item *Item) bool {
 	o, pool := s.order, item.PoolKey()
+	hasMoved := slices.ContainsFunc(o.Moved, func(prefix []byte) bool { return bytes.HasPrefix(item.Key, prefix) })
+	if s.isInside(pool) {
+		return hasMoved && s.wasCopied(tx, pool, copiedPoolName(pool))
+	}
 	line := slices.IndexFunc(s.pools, func(p Item) bool { return bytes.Equal(p.Key, pool) })
 	at, isMade := held.HasPool(pool)
 	switch capacity, lasting := tx.LastingCapacity(pool); {
@@ -60,8 +65,9 @@ func (s *Step) hasStayed(tx kv.Raw, held *kv.Closure, item *Item) bool {
 	case line >= 0 && !isMade:
 		_, _ = tx.Put(&s.pools[line].Item) // If the key holds something else, the item is refused too.
 		held.Pools, s.Made = slices.Insert(held.Pools, at, pool), append(s.Made, pool)
+		s.noteCopy(tx, copiedPoolName(pool))
 	}
-	return item.MakesPool && (o.Returns || slices.ContainsFunc(o.Moved, func(prefix []byte) bool { return bytes.HasPrefix(item.Key, prefix) }))
+	return item.MakesPool && (o.Returns || hasMoved)
 }
 
 func (s *Step) putItem(tx kv.Raw, item *Item) error {
@@ -81,8 +87,7 @@ func (s *Step) putItem(tx kv.Raw, item *Item) error {
 	case inside && item.Timer == 0:
 		s.Missing++
 	case !inside && !same && item.Form == table.ClaimForm:
-		note := append(codec.AppendUint([]byte{byte(table.CopiesForm)}, o.Source), o.Prefix...)
-		tx.Change(table.Entry{Key: copiesName(tx.Version()), Value: note, Version: tx.Version(), Kind: table.Pooled})
+		s.noteCopy(tx, copiesName(tx.Version()))
 	}
 	if same || item.Form != table.ClaimForm {
 		return nil
@@ -94,18 +99,29 @@ func (s *Step) putItem(tx kv.Raw, item *Item) error {
 	return nil
 }
 
+// Copies of claims are noted under the seq of their write, which is never zero, and that of a pool under its key.
 func copiesName(write table.Seq) []byte {
 	return table.HiddenName(table.CopiesForm, codec.AppendUint(nil, write))
 }
+func copiedPoolName(pool []byte) []byte {
+	return table.HiddenName(table.CopiesForm, append([]byte{0}, pool...))
+}
 
-// isCopy reports whether an entry of the prefix is a copy from the order's source, which no client has changed since.
-func (s *Step) isCopy(tx kv.Raw, e table.Entry) bool {
-	if s.order.Source == 0 || e.Form() != table.ClaimForm || !s.isInside(e.Key) {
-		return false
-	}
-	note, _ := tx.Load(copiesName(e.Version))
+func (s *Step) noteCopy(tx kv.Raw, name []byte) {
+	note := append(codec.AppendUint([]byte{byte(table.CopiesForm)}, s.order.Source), s.order.Prefix...)
+	tx.Change(table.Entry{Key: name, Value: note, Version: tx.Version(), Kind: table.Pooled})
+}
+
+// wasCopied reports whether a note says that a key came from the order's source, along with another prefix.
+func (s *Step) wasCopied(tx kv.Raw, key, name []byte) bool {
+	note, _ := tx.Load(name)
 	r := note.Fields()
-	return r.Uint() == s.order.Source && !bytes.HasPrefix(e.Key, r.Rest())
+	return r.Uint() == s.order.Source && !bytes.HasPrefix(key, r.Rest())
+}
+
+// isCopy reports whether an entry is a claim of the prefix that was copied, and which no client has changed since.
+func (s *Step) isCopy(tx kv.Raw, e table.Entry) bool {
+	return s.order.Source != 0 && e.Form() == table.ClaimForm && s.isInside(e.Key) && s.wasCopied(tx, e.Key, copiesName(e.Version))
 }
 
 func (s *Step) release(tx kv.Raw) {

@@ -109,6 +109,20 @@ func TestAShowsOwnExportReplacesTheCopiesThatAnothersHasBrought(t *testing.T) {
 	}
 }
 
+// The car park has the prefix of the show that moves second.
+func TestAPoolThatCameAheadOfItsShowKeepsItsOtherClaimsAsTheyAreHere(t *testing.T) {
+	c, export := newCluster(), file{claim("b:{p}kept", 1, 9, 0), claim("b:{p}refunded", 2, 9, 0), claim("park{p}own", 4, 9, 0), parkOf(9)}
+	must(t, errors.Join(c.move("b:", export), c.open("b:", false)))
+	c.put("b:{p}refunded", "")
+	export = append(export, claim("order{p}later", 1, 9, 0))
+	must(t, errors.Join(c.move("park", export), c.open("park", false)))
+	c.expectParking(t, kv.Sums{Capacity: 9, Sold: 6})
+
+	// A delete takes them all, so they must all come back.
+	must(t, errors.Join(c.run(kv.Job{Prefix: []byte("park")}), c.move("park", export), c.open("park", false)))
+	c.expectParking(t, kv.Sums{Capacity: 9, Sold: 8})
+}
+
 func TestAClaimThatIsNoCopyFromTheSameClusterIsNeverReplaced(t *testing.T) {
 	c := newCluster()
 	must(t, errors.Join(c.move("a:", file{claim("a:{p}1", 1, 9, 0), claim("b:{p}1", 2, 9, 0), parkOf(9)}), c.open("a:", false)))

@@ -359,6 +359,11 @@ func (s *Step) delete(tx kv.Raw, held *kv.Closure) (deleted int) {
 		if e.Kind != table.Saved {
 			tx.Purge(e.Key)
 		}
+		if unmarked := e.Unmarked(); unmarked.IsPool() {
+			if note, stored := tx.Load(copiedPoolName(e.Key)); stored {
+				tx.Change(table.Entry{Key: note.Key})
+			}
+		}
 	})
 	for _, change := range tx.Changes() {
 		if change.Deletes() && !table.IsReserved(change.Key) {

@@ -42,7 +42,7 @@ const (
 	// ClosuresForm lists the prefixes that are closed to clients. JobsForm is the same entry from cluster version 4 on.
 	ClosuresForm
 	JobsForm
-	// CopiesForm names a write in which an import made claims outside its prefix.
+	// CopiesForm notes a pool, or one write's claims, that an import has made outside its prefix.
 	CopiesForm
 )
 

@@ -53,6 +53,9 @@ func (e *effects) Learned(news []meta.Record) {
 				h.mu.Lock()
 				h.noteOpening(c.Meta())
 				h.mu.Unlock()
+				if h.Proven() && h.ProvenAt == 0 && c.env.DatesProofs() {
+					c.LaneOf(h.id).tickSoon(h)
+				}
 			}
 			if rec.LeadersIn != leadersIn {
 				c.steward.lookSoon()

@@ -56,8 +56,8 @@ func (k *lineageKeeper) hear(from quorum.NodeID, n lineage.Note, finding lineage
 
 // tokenWasWrong reports whether a peer has kept its proof from before a position that the disk lacks.
 func (k *lineageKeeper) tokenWasWrong(lacked lineage.Position) bool {
-	void := func(h *hosted) bool { return h.Proven() && h.ProvenAt <= lacked.Step }
-	return k.byToken && lacked.Ordered() && k.core.env.DatesProofs() && slices.ContainsFunc(k.core.hosted, void)
+	void := func(h *hosted) bool { return h.Proven() && h.ProvenAt != 0 && h.ProvenAt <= lacked.Step }
+	return k.byToken && lacked.Ordered() && slices.ContainsFunc(k.core.hosted, void)
 }
 
 func (k *lineageKeeper) tick() {

@@ -91,7 +91,10 @@ func (p *Peer) consent() Consent {
 		Trusts: env.TrustsDisks && (p.proven || !env.Lineage.Old() && p.rule.Met(p.membersWhere(heard)))}
 }
 
-func (p *Peer) hasOldDisk() bool { return !p.proven && p.env.Lineage.OldFor(p.ProvenAt) }
+func (p *Peer) hasOldDisk() bool {
+	book := p.env.Lineage
+	return !p.proven && book.Old() && (!p.env.DatesProofs() || book.OldFor(p.ProvenAt))
+}
 
 func (c Consent) append(b []byte) []byte {
 	return codec.AppendBool(codec.AppendBool(codec.AppendBool(b, c.Excuses), c.Old), c.Trusts)

@@ -106,11 +106,16 @@ func (p *Peer) Proven() bool { return p.proven }
 func (p *Peer) setProven(proven bool) {
 	p.vouchedAt = Mark{}
 	if p.proven != proven {
-		if p.proven = proven; proven && p.env.DatesProofs() {
-			p.ProvenAt = p.env.Lineage.Step()
-			p.env.SaveStanding(p.id, &p.Durable)
-		}
+		p.proven = proven
+		p.dateProof()
 		p.env.Notify(p.id, ProofChanged)
+	}
+}
+
+func (p *Peer) dateProof() {
+	if p.proven && p.env.DatesProofs() {
+		p.ProvenAt = p.env.Lineage.Step()
+		p.env.SaveStanding(p.id, &p.Durable)
 	}
 }
 
@@ -178,6 +183,9 @@ func (p *Peer) Receive(from quorum.NodeID, m *Message) mono.Time {
 // Learn, and whenever the Env's health or neighbours change.
 func (p *Peer) Tick() mono.Time {
 	due := mono.Never
+	if p.ProvenAt == 0 {
+		p.dateProof() // It is from before cluster version 4, or from init.
+	}
 	p.absence.tick(p)
 	if p.lead != nil {
 		due = p.lead.tick()

@@ -19,17 +19,20 @@ type Book struct {
 func Open(disk Record, boot quorum.Boot, milliseconds int64) *Book {
 	own := Record{old: disk.old, Lacked: disk.Lacked, neighbours: map[quorum.NodeID]neighbour{}}
 	needed := map[quorum.Boot]bool{}
+	index := func(run quorum.Boot) int { return slices.Index(disk.runs, disk.end(run)) }
 	for id, n := range disk.neighbours {
-		own.neighbours[id], needed[n.named], needed[n.heardIn] = n, true, true
+		own.neighbours[id], needed[n.named] = n, true
+		// Its notes may lag behind its disk, so it may have any run in which it was heard since.
+		until := index(n.heardIn) + 1
+		for _, end := range disk.runs[min(max(index(n.named), until-mostUnnamedRuns, 0), until):until] {
+			needed[end.Boot] = true
+		}
 	}
 	last := uint64(max(milliseconds, firstStep))
 	for i, end := range disk.runs {
 		if last = max(last, end.Step); needed[end.Boot] || len(disk.runs)-i < keptRuns {
 			own.runs = append(own.runs, end)
 		}
-	}
-	if own.old && own.Lacked == 0 {
-		own.Lacked = last
 	}
 	own.runs = append(own.runs, Position{boot, last + 1})
 	return &Book{notes: Notes{Record: own, run: boot, heeded: map[quorum.NodeID]Position{}}, unsaved: true}
@@ -41,8 +44,9 @@ func (b *Book) Old() bool { return b.notes.old }
 // Step returns the present one.
 func (b *Book) Step() uint64 { return b.notes.own().Step }
 
-// OldFor reports whether the disk is known to be old for a peer that was last proven at a step.
-func (b *Book) OldFor(provenAt uint64) bool { return b.notes.old && provenAt <= b.notes.Lacked }
+// OldFor reports whether the disk is known to be old for a peer that was last proven at a step. A verdict
+// from before cluster version 4 does not say.
+func (b *Book) OldFor(provenAt uint64) bool { return b.notes.Lacked != 0 && provenAt <= b.notes.Lacked }
 
 // Heard reports whether a neighbour has had its say on this run's disk.
 func (b *Book) Heard(id quorum.NodeID) bool { return b.notes.neighbours[id].heardIn == b.notes.run }

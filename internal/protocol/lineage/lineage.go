@@ -61,6 +61,9 @@ func ReadNote(r *codec.Reader) Note { return Note{readPosition(r), readPosition(
 // keptRuns is how many of its last runs a disk remembers, besides those that a neighbour with a good disk may have.
 const keptRuns = 8
 
+// mostUnnamedRuns bounds those for one neighbour that goes on naming an earlier run, as over a one-way link.
+const mostUnnamedRuns = 64
+
 // Record is what a node keeps on its disk.
 type Record struct {
 	// runs has the last position of each run, oldest first.
@@ -75,7 +78,7 @@ type Record struct {
 type neighbour struct {
 	// seen is how far its disk has got.
 	seen Position
-	// What it has seen of this disk is of one of two runs: the latest that it has named, or the one in which it was last heard.
+	// What it has seen of this disk is of a run from the latest that it has named to the one in which it was last heard.
 	named, heardIn quorum.Boot
 }
 

@@ -64,3 +64,16 @@ func TestADiskThatIsPutBackAfterItsCopyHasCountedIsOld(t *testing.T) {
 		t.Error("it is not found old")
 	}
 }
+
+// The neighbour has saved a run, but its notes go on naming the one before, and it then stays away.
+func TestARunIsKeptForANeighbourWhoseNotesLag(t *testing.T) {
+	disk, first := run(Record{}, 1, Position{})
+	disk, second := run(disk, 2, first.Own)
+	disk, _ = run(disk, 3, first.Own)
+	for boot := range quorum.Boot(3 * keptRuns) {
+		disk = Open(disk, boot+10, 0).Take(nobody).Record
+	}
+	if after, _ := run(disk, 1000, second.Own); after.old {
+		t.Error("a good disk is found old")
+	}
+}

@@ -15,7 +15,7 @@
 
 **The same mistake elsewhere.** A neighbour that first heard a node over a one-way link kept a run that the node did not keep for it. And heartbeats from before a node's first tick had no evidence, yet counted as its say.
 
-**Tests.** `sim.TestAnOldDiskCondemnsNoGoodOne`, `sim.TestANodeIsNotBlamedForARunThatItDidNotKnowWasSeen`, `sim.TestAFirstHeartbeatHasItsSendersEvidence` and `lineage.TestADiskIsOldOnlyByAPositionThatItHasNotReached`.
+**Tests.** `sim.TestAnOldDiskCondemnsNoGoodOne`, `sim.TestANodeIsNotBlamedForARunThatItDidNotKnowWasSeen`, `sim.TestANodeKeepsARunThatANeighbourHasNotYetNamed`, `sim.TestAFirstHeartbeatHasItsSendersEvidence` and `lineage.TestADiskIsOldOnlyByAPositionThatItHasNotReached`.
 The last replaces a test which required the false veto. Every simulated run now checks that no good disk is vetoed.
 
 **Cost.** See [the design](old-disks-prove-nothing.md). Runs of 0.5.0 have no order, so the old rule holds for a neighbour until it has named a run of this release.

@@ -24,6 +24,6 @@ Ignoring every write from a silent leader broke the script in which heartbeats q
 **What remains.** If no peer that it now hears had saved a later position, the node has seen nothing but a pause, during which A and B failed. Ending every proof after a pause would close that only where the clock shows one, and a pause beside two dead nodes would then stop the ensemble.
 A hypervisor's generation id would tell, but we had no machine on which to test that. So the assumptions forbid such snapshots. A leader whose clock has gone back can also serve stale reads for the rest of its lease.
 
-**Tests.** `sim.TestAMachineThatIsResumedWithItsMemoryLosesNoSale` has five kinds of snapshot, each with three kinds of delay. `sim.TestAResumedMachineCannotCountPastTheEvidence` and `sim.TestNoElectionTakesTheStateOfAResumedLeader` have the rest, and `sim.TestLimitAResumedMachineThatNobodyNoticesLosesASale` the limit. No real machine has been resumed.
+**Tests.** `sim.TestAMachineThatIsResumedWithItsMemoryLosesNoSale` has five kinds of snapshot, each with three kinds of delay. `sim.TestAResumedMachineCannotCountPastTheEvidence` and `sim.TestNoElectionTakesTheStateOfAResumedLeader` have the rest, and `sim.TestLimitAResumedMachineThatNobodyNoticesLosesASale` the limit. `fleet.TestANodeStopsIfItsMemoryHasGoneBackWithItsDisk` takes a real token back. No running process has been resumed outside the simulator.
 
 **Cost.** A follower looks its leader up once more for each write. The check of a token needs cluster version 4.

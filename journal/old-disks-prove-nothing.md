@@ -10,12 +10,13 @@ The election, `recover`, `status` and the root each had their own count of good 
 `quorum.Rule.Intact` counts an old disk as an empty one, and everybody asks it. An election needs it, whoever votes. `status` reports lost data where it fails, and the root lets `recover --accept-data-loss` go on there.
 A command that gives leave without a root asks `Rule.Elects` itself whether the peers that answered could elect a leader.
 
-Once a veto can stop an ensemble, it must be exact. That took four changes, and the simulator now fails any run in which a disk that has never gone back is vetoed.
+Once a veto can stop an ensemble, it must be exact. That took five changes, and the simulator now fails any run in which a disk that has never gone back is vetoed.
 
 | Change | Without it |
 |---|---|
 | Steps rise from run to run, and start from the system clock. | An old neighbour condemns a good disk. |
 | A node shows a run to a neighbour only once it has saved that it heard that neighbour. | A neighbour that heard it one way holds a run that it then forgets. |
+| It keeps every run from the one that a neighbour names to the one in which it last heard it. | A neighbour whose notes lag behind its disk holds a run that is then forgotten. Two of 8,000 seeds with many restarts found that. |
 | It shows no run until one of its peers is proven. | An operator who starts three snapshots by mistake cannot put the good disks back, since they lack those runs. |
 | Each peer saves the step at which it was last proven, and the verdict has the step that the disk lacks. | A peer that has been repaired counts as old until all of its node's are. |
 
@@ -28,6 +29,9 @@ Once a veto can stop an ensemble, it must be exact. That took four changes, and 
 ## Before version 4
 
 The two steps are new stored forms, so they wait for cluster version 4. Until then the verdict is the node's, and a node of 0.5.0 may be condemned wrongly. So an election of all five ignores the veto until `upgrade finalize`, as a candidate of 0.5.0 would anyway. The commands heed it at once.
+
+Proofs are dated as soon as version 4 is in use, and a verdict that was saved before then binds no election. Without that, 15 of 8,000 seeds that finalize amid old disks stopped a node or an ensemble that had been repaired.
+With it, one of 12,000 still stops (`go test ./lab/sim -run TraceUpgrades -seed 9403`). Three of its five disks have gone back, and one of those was proven just before the upgrade was finalized. That is beyond the assumptions, and `recover --accept-data-loss` ends it.
 
 ## What it costs
 

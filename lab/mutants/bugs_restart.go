@@ -80,6 +80,8 @@ var restartBugs = []mutant{
 		[]edit{{"protocol/lineage", "seen.Step <= named.Step", "seen.Step <= max(named.Step, r.own().Step)"}}},
 	{"veto-of-a-crash-loop", "a good disk forgets the run that its neighbours have seen",
 		[]edit{{"protocol/lineage", "needed[end.Boot] || len", "len"}}},
+	{"veto-by-a-lagging-neighbour", "a good disk forgets a run that a neighbour has saved and not yet named",
+		[]edit{{"protocol/lineage", "until-mostUnnamedRuns", "until-1"}}},
 	{"veto-unheard", "a disk is trusted before a quorum have had their say",
 		[]edit{{"protocol/ensemble", "id == env.Self || env.Lineage.Heard(id)", "id != 0"}}},
 	{"veto-lifted-early", "a disk stops counting as old before its peers are proven",

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"iter"
+	"math/bits"
 
 	"github.com/brightgate/tutti/internal/protocol/core"
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
@@ -37,8 +38,8 @@ func singly(payload []byte) iter.Seq[[]byte] {
 		if !ok {
 			yield(payload)
 		}
-		for _, single := range receipt.Singly() {
-			if !yield(single.Append(nil)) {
+		for left := receipt.Tickets; left != 0; left &= left - 1 {
+			if receipt.Tickets = left & -left; !yield(receipt.Append(nil)) {
 				return
 			}
 		}
@@ -47,8 +48,8 @@ func singly(payload []byte) iter.Seq[[]byte] {
 
 // peek returns the ensemble's message that a payload starts with, or nil. It is valid until the next call.
 func (w *world) peek(payload []byte) *ensemble.Message {
-	receipt, _ := core.PeekReceipt(payload)
-	for number := range receipt.Singly() {
+	if receipt, ok := core.PeekReceipt(payload); ok {
+		number := receipt.Book*64 + uint64(bits.TrailingZeros64(receipt.Tickets)) // A book has a ticket for each bit.
 		ack, sent := w.tickets[ticket{receipt.Leader, number}]
 		w.require(sent, "a receipt names a write that was never sent")
 		ack.Boot, ack.Count = receipt.Generation.Boot, receipt.Generation.Count

@@ -279,6 +279,35 @@ func TestANodeIsNotBlamedForARunThatItDidNotKnowWasSeen(t *testing.T) {
 	})
 }
 
+// D has saved a run of C, but the last heartbeat that C gets from it is an earlier one.
+func TestANodeKeepsARunThatANeighbourHasNotYetNamed(t *testing.T) {
+	t.Parallel()
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		c, d := cast[2], cast[3]
+		restart := func() { s.powerCut(cast[2:3]) }
+		s.drop(between(c, s.root()))
+		restart()
+		s.pass(s.leases(8))
+		before := c.disk.asOf(len(c.disk.synced))
+		restart()
+		beats := s.tap(all(heartbeats, from(d), to(c)))
+		for !s.witnessesOf(c, before).Has(d.id) {
+			saved := len(d.disk.synced)
+			s.await("D saves", func() bool { return len(d.disk.synced) > saved })
+		}
+		earlier := slices.Clone(*beats)
+		restart()
+		s.replay(earlier)
+		s.pass(time.Microsecond)
+		s.drop(between(c, d))
+		s.pass(s.leases(2))
+		for range 12 {
+			restart()
+			s.pass(s.leases(6))
+		}
+	})
+}
+
 // The neighbours hear C before they have ticked, and are then cut off from it.
 func TestAFirstHeartbeatHasItsSendersEvidence(t *testing.T) {
 	t.Parallel()

@@ -46,17 +46,6 @@ func (r *Receipt) absorb(other *Receipt) bool {
 	return alike
 }
 
-// Singly yields each of r's tickets, and a receipt for that alone. It is for checkers.
-func (r Receipt) Singly() iter.Seq2[uint64, Receipt] {
-	return func(yield func(uint64, Receipt) bool) {
-		for i := range ones(r.Tickets) {
-			if !yield(r.Book*bookTickets+uint64(i), Receipt{r.Leader, r.Book, 1 << i, r.Generation}) {
-				return
-			}
-		}
-	}
-}
-
 // ones yields the places of the bits that are set, lowest first.
 func ones(set uint64) iter.Seq[int] {
 	return func(yield func(int) bool) {

@@ -83,6 +83,35 @@ func TestARuntimeDirectoryVouchesForNoOldDisk(t *testing.T) {
 	}
 }
 
+// The token goes back in place, as in a snapshot of the whole machine.
+func TestANodeStopsIfItsMemoryHasGoneBackWithItsDisk(t *testing.T) {
+	f := startWithRuntimeDirs(t)
+	f.Load.Stop()
+	n := f.Nodes()[2]
+	n.Kill()
+	disk, err := n.Snapshot()
+	f.must(err)
+	path := filepath.Join(n.RuntimeDir(), "token")
+	token, err := os.ReadFile(path)
+	f.must(err)
+	f.startAll(n)
+	// Evidence takes two leases to reach the neighbours' disks.
+	for began := time.Now(); time.Since(began) < 8*lease; {
+		f.write("other", "value")
+	}
+	version := f.write("seat", "sold")
+	n.Kill()
+	f.must(n.Restore(disk))
+	f.must(os.WriteFile(path, token, 0o600))
+	_ = n.Start(f.ctx())
+	if f.awaitExit(n); !strings.Contains(n.LogTail(5), "resumed from a snapshot") {
+		t.Errorf("it does not say why it has stopped:\n%s", n.LogTail(5))
+	}
+	f.startAll(n)
+	f.tutti("status", "--healthy", "--wait", "1m")
+	f.expect("seat", "sold", version)
+}
+
 func TestPowerCutResumesWithoutOneMachineIfTheOperatorChoseSo(t *testing.T) {
 	f := start(t, 5, 16)
 	f.play(func() {

@@ -11,8 +11,8 @@ import (
 	"github.com/brightgate/tutti/client"
 )
 
-// Mirror is a live copy of the keys that start with a prefix. The seat map and the
-// consumer of the outbox each keep one, so neither polls or scans the cluster.
+// Mirror is a live copy of the keys that start with a prefix. The seat map, the receipts and the
+// consumer of the outbox each keep one, so none polls or scans the cluster.
 type Mirror struct {
 	Prefix string
 	// Keep, if set, chooses the values that are worth copying.

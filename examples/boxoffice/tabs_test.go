@@ -57,3 +57,40 @@ func TestAFanGetsHerCookieBeforeAnythingWaitsForTheCluster(t *testing.T) {
 		t.Errorf("the cookies are %v", cookies)
 	}
 }
+
+func TestARefusalDoesNotReplaceTheNewsThatAPaymentHasFailed(t *testing.T) {
+	w := newWorld(t)
+	address := freeAddress(t)
+	w.startPart("web", "-listen", address, "-hold", "1h")
+	p := startProxy(t, address)
+	b := openBrowser(t, p.address)
+	b.click("#best")
+	b.shows("#pay[aria-disabled=false]", "£190")
+	name, customer := w.onlyCustomer()
+	office := &Office{store: store{tutti: w.tutti}, holdTime: time.Hour}
+	must(t, office.Hold(t.Context(), "rival", Hold{Block: 3, Row: 1, First: 1, Count: 1}))
+	p.during(t, proxyFault{"/pay", false}, func() { b.click("#pay") }, func() {
+		b.click("#seat-3-1-1")
+		must(t, office.Cancel(t.Context(), name, customer.Order.ID))
+	})
+	b.shows("#message", "payment did not go through.*Somebody else")
+}
+
+func TestTheNewsThatAPaymentHasFailedGoesWhenAnotherTabPays(t *testing.T) {
+	w := newWorld(t)
+	address := freeAddress(t)
+	w.startPart("web", "-listen", address, "-hold", "1h")
+	p := startProxy(t, address)
+	b := openBrowser(t, p.address)
+	b.click("#best")
+	b.shows("#pay[aria-disabled=false]", "£190")
+	name, _ := w.onlyCustomer()
+	otherTab := &Office{store: store{tutti: w.tutti}, holdTime: time.Hour}
+	p.during(t, proxyFault{"/pay", false}, func() { b.click("#pay") }, func() {
+		must(t, otherTab.Hold(t.Context(), name, Hold{Block: 3, Count: 1}))
+	})
+	b.shows("#message", "payment did not go through")
+	must(t, otherTab.Pay(t.Context(), name, w.customers()[name].Order.quote()))
+	b.shows("#tickets", "row")
+	b.shows("#message", "^$")
+}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"database/sql"
 	"embed"
 	"encoding/json"
@@ -29,7 +30,7 @@ var page embed.FS
 // frameInterval is how often the picture of the hall is drawn.
 const frameInterval = 100 * time.Millisecond
 
-// Web serves the page. However many browsers it has, it costs the cluster one watch of the hall.
+// Web serves the page. However many browsers it has, it costs the cluster one watch of the hall, and one of the outbox.
 type Web struct {
 	office *Office
 	db     *sql.DB
@@ -67,7 +68,8 @@ func (w *Web) Serve(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("GET /frame", w.sendFrame)
-	mux.HandleFunc("GET /orders/{id}", w.sendReceipt)
+	receipts := &Receipts{db: w.db}
+	mux.Handle("GET /orders/{id}", receipts)
 	mux.HandleFunc("GET /hall", func(out http.ResponseWriter, in *http.Request) {
 		// A page asks for this first, and it never waits for the cluster. So all her tabs have one cookie before any can hold a seat.
 		identify(out, in)
@@ -87,6 +89,7 @@ func (w *Web) Serve(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(ctx, func() { server.Close() })
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return w.followOrders(ctx) })
+	group.Go(func() error { return receipts.Follow(ctx, w.office.tutti) })
 	group.Go(func() error {
 		seats := Mirror{Prefix: seatPrefix}
 		return seats.Follow(ctx, w.office.tutti, frameInterval, w.draw)
@@ -122,14 +125,15 @@ func (w *Web) action(act func(ctx context.Context, name string, r Request) error
 
 var validName = regexp.MustCompile(`^[\w-]{1,64}$`)
 
-// identify stands in for logging in: a customer is whoever has the cookie.
+// identify stands in for logging in: a customer is whoever has the cookie. Her name is a digest of it,
+// because names go into keys and logs, which operators read.
 func identify(out http.ResponseWriter, in *http.Request) string {
 	cookie, err := in.Cookie("customer")
 	if err != nil || !validName.MatchString(cookie.Value) {
 		cookie = &http.Cookie{Name: "customer", Value: rand.Text(), MaxAge: 365 * 24 * 60 * 60, HttpOnly: true, SameSite: http.SameSiteLaxMode}
 		http.SetCookie(out, cookie)
 	}
-	return cookie.Value
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(cookie.Value)))
 }
 
 func (w *Web) draw(seats map[string]client.Change, asOf time.Time) {
@@ -174,23 +178,6 @@ func (w *Web) sendFrame(out http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	_, _ = out.Write(*frame)
-}
-
-// sendReceipt shows an order to whoever knows its number, which cannot be guessed. So tickets outlive a lost cookie.
-func (w *Web) sendReceipt(out http.ResponseWriter, in *http.Request) {
-	id, tickets, price := in.PathValue("id"), "", 0
-	switch err := w.db.QueryRowContext(in.Context(), `SELECT seats, price FROM orders WHERE id = $1`, id).Scan(&tickets, &price); {
-	case errors.Is(err, sql.ErrNoRows):
-		http.Error(out, "No order with that number has been recorded. If you have only just paid, try again in a moment. Otherwise, please ask the box office.", http.StatusNotFound)
-	case err != nil:
-		http.Error(out, "Orders cannot be looked up just now. Please try again later.", http.StatusServiceUnavailable)
-	default:
-		out.Header().Set("Content-Type", "text/plain; charset=utf-8")
-		fmt.Fprintf(out, "Order %s, paid £%d\n\n", id, price)
-		for ticket := range strings.FieldsSeq(tickets) {
-			fmt.Fprintln(out, describeTicket(ticket))
-		}
-	}
 }
 
 // followOrders is only for show. Selling goes on while the database is down.

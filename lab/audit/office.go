@@ -7,6 +7,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -398,7 +399,7 @@ func (o *shop) balance(holdTime time.Duration) (rows []string) {
 				}
 				owners[key] = f.name
 			}
-			rows = append(rows, fmt.Sprintf("%s|%s|%s|%d", bought.ID, f.name, strings.Join(keys, " "), bought.Price))
+			rows = append(rows, fmt.Sprintf("%s|%s|%s|%d", bought.ID, fmt.Sprintf("%.16x", sha256.Sum256([]byte(f.name))), strings.Join(keys, " "), bought.Price))
 			checked("P94", "orders across rows that were bought", b2i(len(bought.Holds) > 1))
 		}
 	})

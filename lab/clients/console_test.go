@@ -23,7 +23,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/brightgate/tutti/internal/admin"
+	"github.com/brightgate/tutti/internal/admin/activity"
 	"github.com/brightgate/tutti/internal/admin/console"
+	"github.com/brightgate/tutti/internal/base/hot"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/internal/network/address"
@@ -229,6 +231,40 @@ func TestConsoleTakesTheReadPasswordAndShowsTheUsers(t *testing.T) {
 	p.picture("users")
 }
 
+// openMadeUp shows the console of a node that gives these answers.
+func openMadeUp(t *testing.T, answers map[string]any) page {
+	mux := http.NewServeMux()
+	mux.Handle("/", console.Handler())
+	for path, answer := range answers {
+		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(answer) })
+	}
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return openPage(t, server.URL)
+}
+
+func TestConsoleWarnsWhenOneMoreFailureStopsSalesAndItsFiguresAgreeOnceItHas(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, devcluster.Config{Nodes: 5, Ensembles: 8})
+	p := openPage(t, c.Node("n0").URL)
+	p.shows("#verdict", "^Healthy")
+	c.Node("n4").Freeze()
+	p.shows("#alerts", `^n4 not answering\s+Clients are served, since the other peers carry on.\s+Wait`)
+	c.Node("n3").Freeze()
+	p.shows("#alerts", "n3, n4 not answering.*One more failure can stop sales")
+	p.shows("#verdict", "no node to spare")
+
+	// In an outage, requests come and none is served.
+	load := hot.Load{Requests: 700 * int64(activity.Step.Seconds())}
+	moment := activity.Moment{At: time.Unix(1000, 0)}
+	moment.Total, moment.Tags = load, []hot.Item[string]{{Of: "{row7}", Load: load}}
+	moment.Stages, moment.Errors = map[string]float64{}, map[string]float64{}
+	p = openMadeUp(t, map[string]any{"/v1/activity": activity.Report{Until: moment.At, StepSeconds: activity.Step.Seconds(),
+		Moments: []activity.Moment{moment}, Nodes: []activity.Node{}, Findings: []activity.Finding{}}})
+	p.shows("#tags", `Received.*700/s`)
+	p.shows("#charts", `Requests\s+received 700/s\s*reads 0/s`)
+}
+
 // A thousand nodes do not fit on one machine, so here the page draws a made-up overview.
 func TestConsoleDrawsTheLargestCluster(t *testing.T) {
 	t.Parallel()
@@ -249,13 +285,7 @@ func TestConsoleDrawsTheLargestCluster(t *testing.T) {
 		}
 	}
 	o.Map.States = string(states)
-	mux := http.NewServeMux()
-	mux.Handle("/", console.Handler())
-	mux.HandleFunc("/v1/overview", func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(o) })
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-
-	p := openPage(t, server.URL)
+	p := openMadeUp(t, map[string]any{"/v1/overview": o})
 	p.shows("#legend", "16,139 healthy.*245 degraded")
 	p.shows("#alerts", "n7, n407, n807 not answering")
 	p.picture("largest")

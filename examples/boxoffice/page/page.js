@@ -11,6 +11,8 @@ let quote;
 let endsAt = 0; // when the open order runs out, on this browser's clock
 let isOutOfDate = false; // the last look at the order had no answer
 let isSurprise = false; // it has tickets that were not asked for here
+/** @type {{order: string, message: string} | undefined} is told until she asks for something afresh, or that order is bought after all */
+let failedPayment;
 /** @type {string[]} the actions that have been asked for, of which the first is under way */
 const unanswered = [];
 
@@ -39,6 +41,16 @@ const orderEnded = 'Your order has ended, and its seats are on sale again.';
 const outOfDate = 'The box office is not answering. This order may have been paid for, or have ended.';
 const paymentInDoubt = 'It is not known yet whether your payment went through.';
 
+function clearMessage() {
+  failedPayment = undefined;
+  $('message').textContent = '';
+}
+
+/** @param {string} news which goes after a failed payment's message, and never in its place */
+function tell(news) {
+  $('message').textContent = [...new Set([failedPayment?.message ?? news, news])].join(' ');
+}
+
 /**
  * Requests go one at a time, so that an old account never replaces a newer one.
  * @param {string} action
@@ -48,7 +60,7 @@ const paymentInDoubt = 'It is not known yet whether your payment went through.';
 function ask(action, request = {}, isNew = true) {
   const seen = quote;
   // A refusal stays until she asks for something afresh, or one of several quick taps could fail unseen.
-  if (action !== 'account' && !unanswered.includes('hold')) $('message').textContent = '';
+  if (action !== 'account' && !unanswered.includes('hold')) clearMessage();
   unanswered.push(action);
   if (action === 'pay') localStorage.setItem(unansweredPayment, JSON.stringify(request));
   drawButtons();
@@ -103,7 +115,7 @@ async function send(action, request, isNew) {
       // No answer came, and the request may or may not have arrived.
     }
     const what = action === 'pay' ? paymentInDoubt : 'The box office has not answered.';
-    $('message').textContent = `${what} Asking again…`;
+    tell(`${what} Asking again…`);
     await pause(500);
   }
 }
@@ -121,14 +133,17 @@ function drawAnswer(action, request, answer, seen) {
   isOutOfDate = false;
   endsAt = performance.now() + Date.parse(account.Order?.Ends) - Date.parse(account.Now);
   if (hasChanged) drawAccount();
-  const hasEnded = shown && shown.Order !== quote?.Order && !account.Bought?.some(order => order.ID === shown.Order);
-  const hasPaid = action === 'pay' && account.Bought?.some(order => order.ID === request.Quote.Order);
+  const isBought = (/** @type {string} */ id) => account.Bought?.some(order => order.ID === id);
+  const hasEnded = shown && shown.Order !== quote?.Order && !isBought(shown.Order);
+  const hasPaid = action === 'pay' && isBought(request.Quote.Order);
+  if (failedPayment && isBought(failedPayment.order)) clearMessage();
   if (action === 'pay' && !hasPaid) {
-    $('message').textContent = `${account.Refusal || orderEnded} Your payment did not go through.`;
+    failedPayment = {order: request.Quote.Order, message: `${account.Refusal || orderEnded} Your payment did not go through.`};
+    tell(failedPayment.message);
   } else if (account.Refusal) {
-    $('message').textContent = account.Refusal;
+    tell(account.Refusal);
   } else if (hasEnded && action !== 'cancel' && action !== 'drop') {
-    $('message').textContent = orderEnded;
+    tell(orderEnded);
   }
   if (JSON.stringify(quote) === JSON.stringify(shown)) return;
 

@@ -22,7 +22,7 @@ let chosen;
 const rate = n => `${n > 0 && n < 10 ? Number(n.toPrecision(2)) : short(n)}/s`;
 
 /** @param {Report} report @param {import('./chart.js').Axis} axis @param {(time: number) => void} choose */
-function charts({moments}, axis, choose) {
+function charts({moments, step_seconds: seconds}, axis, choose) {
   const now = moments[axis.shown], width = parseFloat(getComputedStyle($('charts')).gridTemplateColumns) - 30;
   /** @type {(name: string, tone: string, value: (m: Moment) => number | undefined, note?: string) => import('./chart.js').Line} */
   const line = (name, tone, value, note) => ({name, tone, values: moments.map(value), note});
@@ -34,7 +34,8 @@ function charts({moments}, axis, choose) {
   /** @type {[string, import('./chart.js').Measure, import('./chart.js').Line[]][]} */
   const all = [
     ['Time to answer', times, [line('write p99', 'warn', time('writes', 'p99_ms')), line('write p50', 'move', time('writes', 'p50_ms')), line('read p99', 'cool', time('reads', 'p99_ms'))]],
-    ['Requests', rates, [line('reads', 'cool', m => m.reads.per_second), line('writes', 'move', m => m.writes.per_second), line('refused', 'calm', m => m.refusals.per_second)]],
+    // The hottest tags and clients are parts of all that is received, which includes what fails or is redirected.
+    ['Requests', rates, [line('received', 'good', m => m.total.requests / seconds), line('reads', 'cool', m => m.reads.per_second), line('writes', 'move', m => m.writes.per_second), line('refused', 'calm', m => m.refusals.per_second)]],
     ['Errors', rates, [line('errors', 'bad', m => Object.values(m.errors).reduce((a, b) => a + b, 0), Object.keys(now?.errors ?? {}).join(', '))]],
     ['What the mean write waits for', times, [line('start', 'cool', m => m.stages_ms.start), line('sync', 'warn', m => m.stages_ms.sync),
       line('majority', 'move', m => m.stages_ms.majority), line('reply', 'good', m => m.stages_ms.reply)]],
@@ -50,7 +51,7 @@ const table = (titles, rows, none) => !rows.length ? h('p.dim', none) :
 
 /** @param {Item[] | undefined} items @param {Moment} moment @param {number} seconds */
 function hottest(items, moment, seconds) {
-  return table(['', 'Share', 'Requests', 'Writes', 'Sent'], (items ?? []).slice(0, 5).map(item => {
+  return table(['', 'Share', 'Received', 'Writes', 'Sent'], (items ?? []).slice(0, 5).map(item => {
     const {of} = item, share = item.requests / moment.total.requests;
     const name = typeof of === 'string' ? [h('b', of)] :
       [h('b', of.name ?? of.library ?? 'unnamed'), ` ${of.user}@${of.address}`, of.name && of.library && ` (${of.library})`];
@@ -62,7 +63,7 @@ function hottest(items, moment, seconds) {
 /** @param {Report} report */
 function slowestNodes({nodes}) {
   const took = (/** @type {number} */ ms) => ms ? latency(ms) : '–';
-  return [table(['', 'Sync', 'Round trip', 'Write p99', 'Requests'], nodes.slice(0, listedNodes).map(n => [
+  return [table(['', 'Sync', 'Round trip', 'Write p99', 'Served'], nodes.slice(0, listedNodes).map(n => [
     h('b', n.name), [took(n.syncs.mean_ms), h('span.cool', bar(n.syncs.mean_ms / (nodes[0].syncs.mean_ms || 1)))], took(n.round_trips.p50_ms),
     took(n.writes.p99_ms), rate(n.reads.per_second + n.writes.per_second + n.refusals.per_second)]), 'Nothing recorded yet.'),
   nodes.length > listedNodes && h('p.dim', `The other ${nodes.length - listedNodes} are no slower.`)];

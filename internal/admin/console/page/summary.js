@@ -6,6 +6,9 @@ const passing = outage => outage.reason === 'electing' || outage.reason === 'cre
 // An outage of the root alone keeps no client waiting.
 const affectsClients = outage => outage.ensembles.some(id => id >= 0);
 
+// A cluster that is too small ever to spare a node needs no warning of that while all is well.
+const hasNoneToSpare = o => o.survives?.nodes === 0 && o.nodes.some(n => !n.up && n.state !== 'lost');
+
 function verdict(o) {
   const {total, serving, degraded, moving, queued} = o.ensembles, outages = o.unavailable.filter(affectsClients);
   if (outages.some(outage => outage.reason === 'restoring')) return ['warn', 'Restoring a backup'];
@@ -13,6 +16,7 @@ function verdict(o) {
   if (outages.length && outages.every(outage => outage.reason === 'closed')) return ['warn', `${count(total - serving, 'ensemble')} closed to clients`];
   if (!outages.every(passing)) return ['bad', `${count(total - serving, 'ensemble')} unavailable`];
   if (outages.length) return ['warn', `${count(total - serving, 'ensemble')} electing`];
+  if (hasNoneToSpare(o)) return ['bad', 'Serving, with no node to spare'];
   if (!o.root_leader) return ['warn', 'Serving, without a root'];
   if (o.ensembles.full) return ['warn', 'Serving, but full'];
   if (moving + queued) return ['move', 'Serving, while peers move'];
@@ -48,7 +52,8 @@ function alerts(o) {
       'Wait a moment: a node that was paused, or is restarting, comes back by itself.',
       'Look at its process, its machine and the network, and resume or start it.',
       `Only if the machine is off, and gone for good: tutti recover --lost ${down.length > 1 ? 'NODE' : down[0]}`];
-    all.push(h('div.alert.warn', h('span', `${some(down)} not answering`), h('span', 'Clients are served, since the other peers carry on.'),
+    all.push(h('div.alert.warn', h('span', `${some(down)} not answering`),
+      h('span', 'Clients are served, since the other peers carry on.', hasNoneToSpare(o) && ' One more failure can stop sales, so restart no other node.'),
       h('ol', steps.map(step => h('li', advice(step))))));
   }
   if (o.lost_zone) all.push(h('div.alert.warn', h('span', `Zone ${o.lost_zone} is lost`), h('span', 'The others stand in for it. Its peers move back when it returns.')));

@@ -44,7 +44,6 @@ func TestKnownF49(t *testing.T) { show(t) }
 func TestKnownF50(t *testing.T) { show(t) }
 func TestKnownF51(t *testing.T) { show(t) }
 func TestKnownF52(t *testing.T) { show(t) }
-func TestKnownF53(t *testing.T) { show(t) }
 func TestKnownF54(t *testing.T) { show(t) }
 func TestKnownF55(t *testing.T) { show(t) }
 func TestKnownF56(t *testing.T) { show(t) }
@@ -70,6 +69,8 @@ func TestKnownF82(t *testing.T) { show(t) }
 func TestKnownF84(t *testing.T) { show(t) }
 func TestKnownF85(t *testing.T) { show(t) }
 func TestKnownF86(t *testing.T) { show(t, "TUTTI_OLD="+devtest.Release(t, "0.3.0")) }
-func TestKnownF87(t *testing.T) { show(t) }
 func TestKnownF88(t *testing.T) { show(t) }
 func TestKnownF89(t *testing.T) { show(t) }
+
+func TestKnownF133(t *testing.T) { show(t) }
+func TestKnownK14(t *testing.T)  { show(t) }

@@ -101,3 +101,28 @@ func TestKnownL33ThreeSlowNodesOfTwentyHideEachOther(t *testing.T) {
 	}
 	knownbug.Expect(t, "L33", slowDown(3))
 }
+
+func TestKnownL94AVoterThatWasPausedTwiceDelaysAFailover(t *testing.T) {
+	t.Parallel()
+	failOver := func(pauses int) (failure error) {
+		atDefaultLease(t, func(s *story, cast []*node) {
+			for range pauses {
+				cast[2].pause(450 * ms)
+				s.pass(600 * ms)
+			}
+			s.pass(time.Second)
+			began := s.now
+			cast[0].pause(5 * time.Second)
+			cast[1].pause(5 * time.Second)
+			s.await("there is a new leader", anyServes(cast[2:]))
+			if took := s.now - began; took > 2*s.lease {
+				failure = fmt.Errorf("nobody served for %v, where a lease is %v", took, s.lease)
+			}
+		})
+		return failure
+	}
+	if err := failOver(0); err != nil {
+		t.Fatalf("even without the pauses, %v", err)
+	}
+	knownbug.Expect(t, "L94", failOver(2))
+}

@@ -9,16 +9,19 @@ def main() -> tuple[int, str]:
     c = Cluster("abcde", 16)
     g = c.gateway(6400)
     r = Resp(6400)
+    r("HELLO", 2)
     c.must("feed", "add", "docs", "--prefix", "doc:", "--max-memory", "200MiB")
     r("XGROUP", "CREATE", "feed:docs", "g", "$")
-    for at in range(0, 60000, 500):
-        r.many([("SET", f"doc:{{{i % 100}}}:{i}", "v" * 1000) for i in range(at, at + 500)])
+    for i in range(600):  # Few large entries take little CPU to send, so even slow nodes send enough before the reads time out.
+        while r("SET", f"doc:{{{i % 100}}}:{i}", "v" * 100000) != "OK":
+            time.sleep(0.1)
     r("SET", "big", "v" * 10**6)
     rss = lambda what="VmRSS": int(find(what + r":\s+(\d+)", open(f"/proc/{g.pid}/status").read())[1]) >> 10
     got: dict[Any, Any]
     before, got, go = rss(), {}, threading.Event()
 
     def consume(n: int, r: Resp) -> None:
+        r("HELLO", 2)
         go.wait()
         while time.time() < end:
             if env("CONTROL", 0):
@@ -34,12 +37,13 @@ def main() -> tuple[int, str]:
 
     for n, one in enumerate([Resp(6400) for _ in range(600)]):
         threading.Thread(target=consume, args=(n, one), daemon=True).start()
-    end = time.time() + 8
+    end, allowed = time.time() + 60, 1024 + 600 // 4 + 100
     go.set()
-    time.sleep(10)
-    peak = rss("VmHWM")
+    while (peak := rss("VmHWM")) <= allowed and time.time() < end:
+        time.sleep(5)
+        r("XGROUP", "SETID", "feed:docs", "g", 0)  # The backlog is there again.
     say("replies:", dict(got))
-    return int(peak > 1024 + 600 // 4 + 100), f"the gateway went from {before} MiB to {peak} MiB"
+    return int(peak > allowed), f"the gateway went from {before} MiB to {peak} MiB"
 
 
 finish(main)

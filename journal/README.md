@@ -18,6 +18,9 @@ An "independent" check, review or audit was made by a language model that had no
 | [f21](f21-rueidis-repeats-a-transaction.md), [f22](f22-cluster-clients-split-commands.md), [f81](f81-a-nameless-ioredis-cluster.md), [f83](f83-the-timeout-of-valkey-glide.md) | libraries that repeated or split commands, hung, or gave up early |
 | [f41](f41-a-revoked-password-after-success.md), [f42](f42-a-claim-on-anothers-pool.md) | why `revoke` passes over no stopped node; rights to a claim's pool |
 | [f43](f43-a-cancel-lifted-max-writes.md), [f44](f44-a-moving-hold-passed-max-writes.md) | which writes may pass `--max-writes`, and how a payment is told from an endless chain |
+| [f91](f91-a-refusal-hid-a-failed-payment.md), [f92](f92-an-old-refusal-beside-the-tickets.md), [f93](f93-a-paid-orders-link.md), [f95](f95-cookies-as-tags.md) | the box office: a failed payment's message, a late receipt, and cookies in keys |
+| [f94](f94-the-console-in-an-outage.md) | the console's two counts of requests, and its warning when no node is to spare |
+| [tests-for-known-issues](tests-for-known-issues.md) | what the new tests of old rows see; three scripts that missed their bugs |
 | [f110](f110-a-repeated-insert-waited-for-no-standby.md) | why a repeated insert must write |
 | [F16](f16-one-check-unlocked-every-seat.md) | one check in a basket let it overwrite another fan's seat |
 | [F17](f17-copy-dropped-the-guard.md) | a sale that `COPY` had made had no guard |

@@ -37,6 +37,7 @@ def surely(r: Resp, commands: Sequence[Sequence[Any]]) -> None:
 
 def holder(n: int, until: float, extended: Any) -> None:
     r = Resp(6402 + n % 3)
+    r("HELLO", 2)  # A stalled gateway closes connections that have not named themselves.
     for j in range(n, HOLDS, HOLDERS):
         if time.time() > until:
             break
@@ -51,6 +52,7 @@ def main() -> tuple[int, str]:
     for port in range(6400, 6405):
         c.gateway(port)
     r = Resp(6400)
+    r("HELLO", 2)
     assert r("POOL.SET", POOL, HOLDS + 8) == "OK"
     for i in range(0, HOLDS, 50):
         surely(r, [hold(j, 600000) for j in range(i, min(i + 50, HOLDS))])
@@ -67,6 +69,7 @@ def main() -> tuple[int, str]:
 
     def loser() -> None:
         r = Resp(6401)
+        r("HELLO", 2)
         while time.time() < until and all(p.is_alive() for p in holders):
             t = time.time()
             reply = r(*hold(next(ids), 600000))

@@ -29,6 +29,7 @@ def refund(j: int) -> Any:
 
 def work(n: int, until: float, counts: Any) -> None:
     r, is_clerk = Resp(6400 + n % 3), n < CLERKS
+    r("HELLO", 2)  # A stalled gateway closes connections that have not named themselves.
     for j in range(n, ORDERS, CLERKS) if is_clerk else range(10**6 * n, 10**6 * (n + 1)):
         if (t := time.time()) > until:
             break
@@ -46,6 +47,7 @@ def main() -> tuple[int, str]:
     for port in (6400, 6401, 6402):
         c.gateway(port)
     r = Resp(6400)
+    r("HELLO", 2)
     assert r("POOL.SET", POOL, ORDERS * EACH) == "OK"
     for i in range(0, ORDERS, 50):
         assert all(reply[0] == 1 for reply in r.many([take(j, EACH) for j in range(i, i + 50)]))

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -31,6 +32,8 @@ func (s *story) upgradeFrom(binary, backup string) {
 		useCredentials(backup + ".keys")
 	}
 	s.open(scenario{nodes: 5, ens: 64})
+	version, _ := exec.Command(binary, "version").Output()
+	staysServed := strings.HasPrefix(string(version), "tutti 0.5.")
 	old, sold := s.gates[0], seats("seat", 5000)
 	// A seat that was left would be sold after the backup, and then be missed in it.
 	need(s.sell(at(old, 5*time.Second), sold, pad[:2000]) == len(sold), "the earlier release did not sell every seat")
@@ -52,8 +55,17 @@ func (s *story) upgradeFrom(binary, backup string) {
 	s.holdsGoOn(g)
 	s.sell(at(g, 5*time.Second), sold, "bob")
 	dialogue{g, "P122"}.says("OK", "SET later 1")
-	x := ask(2*time.Second, old, "SET", "later", "2")
-	expect("P122", codeOf(x) != "" && ask(time.Second, g, "GET", "later") == "1", "in %s, the old gateway's write got %v", s.name, x)
+	if staysServed {
+		sales := seats("later", 100)
+		expect("P122", s.sell(at(old, 5*time.Second), sales, "cy") > 0, "in %s, a gateway of 0.5 does not sell", s.name)
+		s.settle("P122", g, "after the old gateway's sales")
+		for _, seat := range sales {
+			delete(s.sold, seat) // The backup lacks them.
+		}
+	} else {
+		x := ask(2*time.Second, old, "SET", "later", "2")
+		expect("P122", codeOf(x) != "" && ask(time.Second, g, "GET", "later") == "1", "in %s, the old gateway's write got %v", s.name, x)
+	}
 	kill(slices.Concat(s.nodes, s.gates)...)
 
 	s.Cluster = s.machines(scenario{nodes: 5, ens: 16})

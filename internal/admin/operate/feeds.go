@@ -108,7 +108,7 @@ func (o Operator) ListFeeds(ctx context.Context, asJSON bool) error {
 func (o Operator) restoreFeeds(ctx context.Context, b *backup.Backup, cluster *admin.Transfer) error {
 	var added []meta.Feed
 	for _, f := range b.Feeds {
-		_, err := o.do(ctx, admin.Command{Verb: admin.AddFeed, Feed: admin.Feed{Name: f.Name, Prefixes: f.Prefixes, Keep: f.Keep, MaxMemory: f.MaxMemory}, Backup: b.ID()})
+		_, err := o.do(ctx, admin.Command{Verb: admin.AddFeed, Feed: admin.Feed{Name: f.Name, Prefixes: f.Prefixes, Keep: f.Keep, MaxMemory: f.MaxMemory}})
 		if rpc.Refused(err) {
 			o.say("WARNING: feed %s is NOT restored: %v.", f.Name, err)
 			continue

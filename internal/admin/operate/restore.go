@@ -44,6 +44,10 @@ func (o RestoreOptions) request(b *backup.Backup) admin.InitRequest {
 		inherit(o, "peers-in", &req.PeersIn, saved.PeersIn)
 		inherit(o, "leaders-in", &req.LeadersIn, saved.LeadersIn)
 	}
+	if len(b.Feeds) > 0 {
+		// Before that, a feed would use the numbers again that its source had used after the backup.
+		req.LeastVersion = max(req.LeastVersion, compat.V4)
+	}
 	return req
 }
 

@@ -15,6 +15,8 @@ import (
 	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/rpc"
+	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/meta"
 )
 
 func TestTheAdviceAfterAnInterruptedRestoreChoosesTheSameCutLater(t *testing.T) {
@@ -47,5 +49,15 @@ func TestARestoreGoesOnWithNodesThatWereStillStartingWhenItBegan(t *testing.T) {
 	defer client.Close()
 	if _, err := (Operator{Client: client}).restoring(t.Context(), admin.InitRequest{Restoring: 7}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestABackupWithFeedsIsRestoredAtAVersionWhoseNumbersLeap(t *testing.T) {
+	options := RestoreOptions{Given: func(string) bool { return false }}
+	for want, feeds := range map[compat.Version][]meta.Feed{compat.Base: nil, compat.V4: {{Name: "seats"}}} {
+		b := &backup.Backup{Manifest: &backup.Manifest{Settings: &backup.Settings{Version: compat.Base}, Feeds: feeds}}
+		if got := options.request(b).LeastVersion; got != want {
+			t.Errorf("with the feeds %v, it is restored at version %d", feeds, got)
+		}
 	}
 }

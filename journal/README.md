@@ -51,6 +51,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [g11](g11-a-machine-resumed-with-its-memory.md) | a machine that is resumed with its memory, and how the simulator makes one |
 | [f30](f30-hung-disks-have-no-veto.md), [f31](f31-a-verdict-releases-a-sale.md) | two limits: neighbours whose disks hung, and a verdict that undoes a sale |
 | [k15-an-exact-fence](k15-an-exact-fence.md) | a fence without exceptions: built, timed and taken out again |
+| [f140-f142](f140-f142-what-the-zones-bounds-held-up.md), [f141](f141-a-restore-at-the-old-version.md) | what an independent test found in the fixes of zones and feeds |
 
 | Release 0.5.0 | |
 |---|---|

@@ -10,4 +10,4 @@
 
 **Tests.** `sim.TestADrainWaitsForTheOnlyNodeThatFits` and `root.TestNoHistoryCrowdsAZone`. The planted bug is `targets-ignore-zones`.
 
-**Cost.** A drain waits for as long as the only node that fits is down, and says so. Under `--peers-in`, a lost node's peers likewise wait for a node of its zone, where they used to go to any.
+**Cost.** A drain waits for as long as the only node that fits is down, and says so. Under `--peers-in`, a single lost node's peers likewise wait for a node of its zone, where they used to go to any.

@@ -31,12 +31,14 @@ func (p *planner) awaited(h *host) bool { return p.awaitsSlow && h.Slow }
 
 // emptiest returns the open host outside a copyset that has the least of its share, in whole
 // seats, and, of equals, the least in common with the members. It keeps the zone limit if any
-// host does. Otherwise it is for the root to say whether the list may change so. After that, it spares those that have no room, and then slow ones.
+// host does, and else the zone's bound, which a zone that has given the seat up may exceed. After that, it spares those that have no room, and then slow ones.
 func (p *planner) emptiest(set *copyset, from *host) *host {
 	var best *host
-	var bestFits bool
+	var bestFit int
 	var bestFill float64
 	var bestCommon int
+	const allowed, fits = 1, 2
+	origin := p.origins[set.ensembles[len(set.ensembles)-1]]
 	// Starting somewhere else each time keeps the same hosts from being left until last together.
 	start := int(uint32(p.moves) * 0x9e3779b1 >> 16)
 	for i := range p.open {
@@ -48,15 +50,20 @@ func (p *planner) emptiest(set *copyset, from *host) *host {
 		if h.load >= h.most {
 			fill += 2 * float64(p.ensembles+1)
 		}
-		if bestFits && (fill > bestFill || fill == bestFill && bestCommon == 0) || slices.Contains(set.members, h) {
+		if bestFit == fits && (fill > bestFill || fill == bestFill && bestCommon == 0) || slices.Contains(set.members, h) {
 			continue
 		}
-		fits, common := p.fits(set, from, h), 0
+		fit, common := 0, 0
+		if p.fits(set, from, h) {
+			fit = fits
+		} else if set.inZone(h.zone, from) < max(origin.inZone(h.zone, nil), p.rule.bound(h.Zone, p.peers)) {
+			fit = allowed
+		}
 		for _, m := range set.members {
 			common += int(m.shared[h.index])
 		}
-		if best == nil || fits && !bestFits || fits == bestFits && (fill < bestFill || fill == bestFill && common < bestCommon) {
-			best, bestFits, bestFill, bestCommon = h, fits, fill, common
+		if best == nil || fit > bestFit || fit == bestFit && (fill < bestFill || fill == bestFill && common < bestCommon) {
+			best, bestFit, bestFill, bestCommon = h, fit, fill, common
 		}
 	}
 	return best
@@ -71,6 +78,13 @@ func (p *planner) spare(set *copyset) int {
 		}
 	}
 	return n
+}
+
+// hasTaker reports whether the zones' bounds let any open host take a seat.
+func (p *planner) hasTaker(set *copyset, seat *host) bool {
+	return slices.ContainsFunc(p.open, func(h *host) bool {
+		return !slices.Contains(set.members, h) && (h.zone == seat.zone || set.inZone(h.zone, nil) < p.rule.bound(h.Zone, p.peers))
+	})
 }
 
 // vacateLeavers empties the seats of leaving hosts, as far as they can be filled again.
@@ -89,7 +103,7 @@ func (p *planner) vacateLeavers() {
 	for _, g := range groups {
 		set := g.set
 		for range min(p.spare(set), len(set.members)) {
-			leavers := slices.DeleteFunc(slices.Clone(set.members), func(h *host) bool { return !h.leaves() })
+			leavers := slices.DeleteFunc(slices.Clone(set.members), func(h *host) bool { return !h.leaves() || !p.hasTaker(set, h) })
 			if len(leavers) == 0 {
 				break
 			}
@@ -158,6 +172,9 @@ func (p *planner) fillSet(set *copyset) {
 			best = move{set: set, to: p.emptiest(set, nil), count: min(len(set.ensembles), ceilDiv(p.setSize, 4))}
 			if room := best.to.most - best.to.load; room > 0 {
 				best.count = min(best.count, room)
+			}
+			if !p.fits(set, nil, best.to) {
+				best.count = 1 // The others may have given up seats of other zones.
 			}
 		}
 		p.fillSet(p.apply(best))

@@ -39,15 +39,21 @@ func (f Fleet) zoneRule(tight bool) zoneRule {
 	return r
 }
 
-// MostInZone returns how many members of a list each zone may be given. Without quotas that is half, unless the nodes are in so few zones that some must have more.
+// bound is what no move may take a zone beyond. Without quotas that is half, unless the nodes are in so few zones that some must have more.
+func (r zoneRule) bound(zone string, peers int) int {
+	switch {
+	case r.quotas != nil:
+		return r.limitOf(zone)
+	case r.limit <= peers/2:
+		return peers / 2
+	}
+	return quorum.MaxPeers
+}
+
+// MostInZone returns each zone's bound.
 func (f Fleet) MostInZone() func(zone string) int {
 	r := f.zoneRule(false)
-	if r.quotas == nil && r.limit <= f.Peers/2 {
-		r.limit = f.Peers / 2
-	} else if r.quotas == nil {
-		r.limit = quorum.MaxPeers
-	}
-	return r.limitOf
+	return func(zone string) int { return r.bound(zone, f.Peers) }
 }
 
 func (f Fleet) minority() int { return max(1, (f.Peers-1)/2) }

@@ -46,7 +46,13 @@ func (b zoneBounds) trim(e *meta.Ensemble, list quorum.List) quorum.List {
 		old = target
 	}
 	for crowders := b.crowders(old, list); len(crowders) > 0; crowders = b.crowders(old, list) {
-		list = list.Without(slices.MinFunc(crowders, func(x, y quorum.NodeID) int { return rank(target.Has(x)) - rank(target.Has(y)) }))
+		out := slices.MinFunc(crowders, func(x, y quorum.NodeID) int { return rank(target.Has(x)) - rank(target.Has(y)) })
+		// With too few spare nodes, the planner may have given it another seat than the one that is to be emptied in its own zone.
+		zone := b.s.Node(out).Zone
+		if at := slices.IndexFunc(list, func(id quorum.NodeID) bool { n := b.s.Node(id); return n.State != meta.Active && n.Zone == zone }); at >= 0 {
+			out = list[at]
+		}
+		list = list.Without(out)
 		if len(list) >= len(old) {
 			continue
 		}

@@ -42,6 +42,21 @@ func GivenUpZone(s *meta.State) string {
 	return ""
 }
 
+// declaredLostZone returns a zone of --peers-in that has most of its nodes lost, or "". The others stand in for it at once.
+// Unlike a zone that is only down, it gives peers to any node that joins it.
+func declaredLostZone(s *meta.State) string {
+	quotas, lead := s.Cluster.PeersIn.Counts(), map[string]int{}
+	for _, n := range s.Nodes() {
+		lead[n.Zone] += rank(n.State == meta.Lost) - rank(n.State < meta.Lost)
+	}
+	for _, n := range s.Nodes() {
+		if n.State == meta.Lost && quotas[n.Zone] > 0 && lead[n.Zone] > 0 {
+			return n.Zone
+		}
+	}
+	return ""
+}
+
 // healZone gives up on the overdue nodes of the lost zone, and reports whether there were any.
 func (r *Root) healZone(d *draft, overdue quorum.List, holders map[quorum.NodeID]bool) (found bool) {
 	var displaced []meta.Record

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -199,7 +200,7 @@ func (m *model) fault(old, e *meta.Ensemble) string {
 
 // crowds is the promise about zones, put in other terms than the root's own rule.
 func (m *model) crowds(old, next quorum.List) bool {
-	was, quotas, lost := m.byZone(old), m.s.Cluster.PeersIn.Counts(), GivenUpZone(m.s)
+	was, quotas, lost := m.byZone(old), m.s.Cluster.PeersIn.Counts(), cmp.Or(GivenUpZone(m.s), declaredLostZone(m.s))
 	spread := len(old) == m.s.Cluster.Peers && 2*slices.Max(slices.Collect(maps.Values(was))) <= len(old)
 	for zone, count := range m.byZone(next) {
 		hasMost := 2*count > len(next)
@@ -209,6 +210,36 @@ func (m *model) crowds(old, next quorum.List) bool {
 		}
 	}
 	return false
+}
+
+// stranded returns the members that are to go, and for whose seats there are spare nodes, but only in zones that may not have them.
+// It goes by the nodes alone, and asks the root nothing.
+func (m *model) stranded(list quorum.List) (ids quorum.List) {
+	var spares quorum.List
+	sizes, seats, quotas := map[string]int{}, 0, m.s.Cluster.PeersIn.Counts()
+	for _, n := range m.s.Nodes() {
+		if open(n) && !list.Has(n.ID) {
+			spares = append(spares, n.ID)
+		}
+		sizes[n.Zone] += rank(n.State == meta.Active || holdsAny(m.s, n.ID))
+	}
+	for _, size := range sizes {
+		seats += min(size, m.s.Cluster.Peers/2)
+	}
+	if len(spares) == 0 || quotas == nil && seats < m.s.Cluster.Peers {
+		return nil
+	}
+	for _, id := range list {
+		mayTake := func(spare quorum.NodeID) bool {
+			zone := m.s.Node(spare).Zone
+			count := m.byZone(append(list.Without(id), spare))[zone]
+			return zone == m.s.Node(id).Zone || quotas == nil && 2*count <= m.s.Cluster.Peers || count <= quotas[zone]
+		}
+		if m.s.Node(id).State != meta.Active && !slices.ContainsFunc(spares, mayTake) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 func unless(ok bool, problem string) string {

@@ -49,6 +49,7 @@ func (r *Root) recordLeads(d *draft) (learned map[quorum.EnsembleID]bool) {
 		} else if goesOn {
 			finish(&next, e.View.Finish())
 			r.mustMove, r.mustEven = true, r.mustEven || !r.offers.copying[id]
+			r.stepped = true
 			delete(r.offers.copying, id)
 			// A founding view cannot have a target, so it may be owed one now.
 			r.mustPlan = r.mustPlan || e.View.Founding()
@@ -97,9 +98,9 @@ func (r *Root) move(d *draft, committed *meta.State, learned map[quorum.Ensemble
 	m := newMover(d.State)
 	m.hears, m.watches = hears, r.health.watches
 	var waiting []*meta.Ensemble
-	busy := false
+	busy, changing := false, false
 	for e := range d.Ensembles() {
-		busy = busy || !settled(e)
+		busy, changing = busy || !settled(e), changing || e.View.Changing() || e.Revision >= draftRevision
 		m.led[e.Preferred]++
 		switch {
 		case e.View.Founding():
@@ -121,6 +122,13 @@ func (r *Root) move(d *draft, committed *meta.State, learned map[quorum.Ensemble
 	if r.mustEven && !busy && d.Ensemble(0) != nil {
 		r.mustEven = false
 		d.put(evenLeaders(d.State)...)
+	}
+	// A node that is to go, and has had to keep seats, may find takers for them once the lists have changed.
+	if r.stepped && !changing && len(m.changed) == 0 && !paced {
+		r.stepped = false
+		if slices.ContainsFunc(departed(d.State), func(id quorum.NodeID) bool { return holdsAny(d.State, id) }) {
+			r.mustPlan, r.due = true, r.now
+		}
 	}
 	// A decision may leave a node empty or an ensemble free to go on; look again after it.
 	if r.mustMove = len(d.written) > 0; r.mustMove {

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -68,9 +69,10 @@ func founded(id quorum.EnsembleID, list quorum.List, preferred quorum.NodeID, ge
 // plans onto one is called off by the fixer.
 func fleet(s *meta.State, h *health) placement.Fleet {
 	f := placement.Fleet{Peers: s.Cluster.Peers, Zoning: s.Cluster.Zoning}
-	rooms := roomsOf(s)
+	rooms, givenUp := roomsOf(s), ""
 	if h != nil {
-		f.LostZone = GivenUpZone(s)
+		givenUp = GivenUpZone(s)
+		f.LostZone = cmp.Or(givenUp, declaredLostZone(s))
 	}
 	for _, n := range s.Nodes() {
 		role := placement.Open
@@ -87,7 +89,7 @@ func fleet(s *meta.State, h *health) placement.Fleet {
 			role = placement.Leaving
 		case n.Down || h != nil && (n.Overfull || h.shunned[n.ID] != 0):
 			role = placement.Fixed
-		case f.LostZone != "" && n.Zone == f.LostZone:
+		case givenUp != "" && n.Zone == givenUp:
 			role = placement.Fixed // Or the few that are left there would get the peers of all.
 		}
 		f.Nodes = append(f.Nodes, placement.Node{ID: n.ID, Zone: n.Zone, Role: role, Slow: n.Aside, Room: rooms.of(n), Holds: n.State != meta.Active && holdsAny(s, n.ID)})
@@ -307,7 +309,8 @@ func refound(e *meta.Ensemble, list quorum.List, generation uint32) *meta.Ensemb
 // fixer takes out of planned lists the nodes that the plan can no longer count on, and
 // notes how much work that leaves for the planner.
 type fixer struct {
-	s *meta.State
+	s      *meta.State
+	bounds zoneBounds
 	// unfit is the nodes that may not be added to a list, and heirs the nodes that came
 	// back empty under the names of lost ones.
 	unfit        map[quorum.NodeID]verdict
@@ -329,7 +332,7 @@ type fixer struct {
 }
 
 func newFixer(s *meta.State, h *health) *fixer {
-	fix := &fixer{s: s, health: h, unfit: map[quorum.NodeID]verdict{}, heirs: map[quorum.NodeID]quorum.NodeID{},
+	fix := &fixer{s: s, bounds: boundsOf(s), health: h, unfit: map[quorum.NodeID]verdict{}, heirs: map[quorum.NodeID]quorum.NodeID{},
 		absentHeirs: map[quorum.NodeID]quorum.NodeID{}, obstructing: map[quorum.EnsembleID]quorum.List{}}
 	for _, n := range s.Nodes() {
 		fix.active += rank(n.State == meta.Active)
@@ -387,7 +390,8 @@ func (fix *fixer) inherit(list quorum.List) quorum.List {
 }
 
 func (fix *fixer) list(e *meta.Ensemble) quorum.List {
-	list := fix.inherit(destination(e))
+	// The bounds may have changed since the target was planned. A member that thereby keeps its seat needs another taker.
+	list := fix.inherit(fix.bounds.trim(e, destination(e)))
 	for _, id := range list {
 		v, unfit := fix.unfit[id]
 		if !unfit {

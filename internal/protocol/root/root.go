@@ -69,6 +69,8 @@ type Root struct {
 
 	// Each of these passes reads every ensemble, so it runs only when something calls for it.
 	mustPlan, mustMove, mustEven bool
+	// stepped is set from the end of a step until no other can be taken.
+	stepped bool
 }
 
 // New starts a term. Its first decision resumes whatever the metadata shows to be unfinished.
@@ -236,8 +238,10 @@ func (r *Root) answer(err error) {
 // noteForNextLeader records in the nodes' records what this term is waiting for. The next one starts those waits again.
 func (r *Root) noteForNextLeader(d *draft) {
 	var changed []meta.Record
+	lost := declaredLostZone(d.State)
 	for _, n := range d.Nodes() {
 		noted := *n
+		noted.Displaced = n.Displaced || n.State == meta.Lost && lost != "" && n.Zone == lost && named(d.State, n.Name).State >= meta.Lost
 		noted.Shunned = r.health.shunned[n.ID] != 0
 		noted.Awaited = r.interrupted.missed.Has(n.ID)
 		if noted != *n {

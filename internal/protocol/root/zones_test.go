@@ -2,6 +2,7 @@ package root
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -245,6 +246,34 @@ func TestOnlyPeersInGivesAZoneAMajority(t *testing.T) {
 	}
 }
 
+func TestALostZonesSeatKeepsNoOtherFromBeingFilled(t *testing.T) {
+	for zone := range 3 {
+		m := settledModel(t, 9, 3, 40)
+		m.lose(m.inZone(zone)...)
+		for _, i := range []int{(zone + 1) % 3, (zone + 2) % 3} {
+			m.settle()
+			m.lose(i)
+		}
+		m.settle()
+		m.checkLists(4, 2)
+	}
+}
+
+func TestOtherZonesStandInForOneThatIsDeclaredLost(t *testing.T) {
+	m := settledModel(t, 9, 3, 40)
+	m.must(SetZoning(new(meta.Quotas("0=2,1=2,2=1")), nil))
+	m.settle()
+	m.lose(m.inZone(0)...)
+	m.settle()
+	m.checkLists(4, 2)
+	for _, i := range m.inZone(0) {
+		m.join(i, i+1)
+		m.settle()
+	}
+	m.checkLists(5, 2)
+	m.checkZoning()
+}
+
 // Zones of any sizes lose nodes and get them back, and the model checks every step. In the end nothing may be stuck.
 func TestNoHistoryCrowdsAZone(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -275,7 +304,14 @@ func TestNoHistoryCrowdsAZone(t *testing.T) {
 			},
 		})
 		m.restartAll()
-		m.run(4 * lease)
+		m.run(60 * lease)
+		for e := range m.s.Ensembles() {
+			waiting := slices.DeleteFunc(slices.Clone(e.View.Old), func(id quorum.NodeID) bool { return m.s.Node(id).State == meta.Active })
+			hasSpare := slices.ContainsFunc(m.s.Nodes(), func(n *meta.Node) bool { return open(n) && !e.View.Has(n.ID) })
+			if settled(e) && hasSpare && len(waiting) > len(m.stranded(e.View.Old)) {
+				t.Fatalf("a spare node may take one of the seats of %v in %+v", waiting, e)
+			}
+		}
 		for i := range 5 * 5 {
 			n := m.newNode(nodes + i)
 			n.Zone = fmt.Sprint(i % 5)

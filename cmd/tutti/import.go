@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/brightgate/tutti/internal/admin/operate"
+	"github.com/brightgate/tutti/internal/protocol/bulk"
 )
 
 func importCommand() *cobra.Command {
@@ -41,7 +43,14 @@ guarded, and its prefix opens at once.`,
 	// --again is off because a command that is repeated by mistake would undo refunds; there is no gain to measure. Give it to put
 	// back keys that have been lost since. See journal/jobs-that-are-remembered.md.
 	flags.BoolVar(&options.Again, "again", false, "write the missing keys although this file has been imported before")
-	onlyAsFlags(cmd, "prefix", "merge", "again")
+	flags.Func("other-claims", "the `choice`, write or skip, for other shows' claims that are missing from a shared pool (default: refuse the import)", func(text string) error {
+		options.Others = map[string]bulk.OtherClaims{"write": bulk.WriteOthers, "skip": bulk.SkipOthers}[text]
+		if options.Others == bulk.Ask {
+			return errors.New("give write or skip")
+		}
+		return nil
+	})
+	onlyAsFlags(cmd, "prefix", "merge", "again", "other-claims")
 	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, args []string) (err error) {
 		file := os.Stdin
 		if args[0] != "-" {

@@ -248,11 +248,16 @@ func TestAnExportsImportStaysClosedForAReplayAndNoCommandIsDoneTwice(t *testing.
 	s.says("import "+s.file, "as they were at 20")
 	s.expect("CAS.DO bob"+sale, "PREFIXCLOSED")
 	s.says("status", "put back: tutti open --prefix 'e1:'")
-	s.says("import "+s.file, "Use fresh request keys")
+	s.says("import "+s.file, "First ask EXISTS of each request key")
 
 	replay, err := client.Dial(s.ctx, client.Options{Addrs: s.Address(), Replay: true})
 	devtest.Must(t, err)
 	defer replay.Close()
+	for name, want := range map[string]string{"ann": "1", "bob": "0"} {
+		if got, err := replay.Do(s.ctx, "EXISTS", name); fmt.Sprint(got) != want {
+			t.Errorf("EXISTS of the request key %s gets %v and %v", name, got, err)
+		}
+	}
 	for _, request := range []string{"CAS.DO replay:ann" + sale, "EVAL redis.call('SET',KEYS[1],'y') 1 e1:plain", "DELIFEQ e1:{row0}:0 fan0"} {
 		_, err := replay.Do(s.ctx, strings.Fields(request)...)
 		devtest.Must(t, err)
@@ -279,7 +284,7 @@ func TestNoExportHasAPartOfAPoolThatAJobHasHalfDone(t *testing.T) {
 	s := startStaged(t)
 	s.tutti("delete --prefix e1: --yes")
 	s.tutti("delete --prefix shared --yes")
-	s.tutti("import " + s.file)
+	s.tutti("import --other-claims write " + s.file)
 	s.expect("POOL.TAKE shared{s} e2:{s}new 1", "PREFIXCLOSED")
 	dir := s.backUp()
 	for _, prefix := range []string{"order:", "e2:", "shared"} {
@@ -431,7 +436,8 @@ func TestAnImportTakesNoHoldForItsSaleAndRevivesNoOtherShowsClaim(t *testing.T) 
 	s.tutti("delete --prefix e1: --yes")
 	s.tutti("delete --prefix e2: --yes")
 	s.do("POOL.SET shared{s} 7")
-	s.bringIn(s.file)
+	s.fails("import "+s.file, "is another show's claim")
+	s.bringIn("--other-claims skip " + s.file)
 	s.expect("POOL.GET shared{s}", "[7 0 4")
 	s.expect("POOL.GET limit{bob}", "[6 0 1")
 
@@ -444,7 +450,7 @@ func TestAnImportTakesNoHoldForItsSaleAndRevivesNoOtherShowsClaim(t *testing.T) 
 	// A pool that has gone comes back whole.
 	s.tutti("delete --prefix e1: --yes")
 	s.tutti("delete --prefix shared --yes")
-	s.bringIn(s.file)
+	s.bringIn("--other-claims write " + s.file)
 	s.expect("POOL.GET shared{s}", "[10 0 9")
 }
 

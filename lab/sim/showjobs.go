@@ -85,7 +85,7 @@ func (o *operator) work() error {
 	o.startedAt, command.Prefix, command.Merge, command.Again = w.now, []byte(o.prefix), true, o.again
 	switch o.mission {
 	case imports:
-		command.File, command.Source, command.Items = 1, o.source, o.show
+		command.File, command.IsExport, command.Items = 1, o.isExport, o.show
 		_, _, err = command.Import()
 	case deletes:
 		_, _, err = command.Delete()
@@ -179,7 +179,7 @@ func (o *operator) watch(order jobs.Order, tx *kv.Txn) {
 	w := o.w
 	if order.Verb == jobs.Begin && len(tx.Changes()) > 0 {
 		// After a loss, an export that has not been opened must be imported again.
-		o.isCalledFor = o.isCalledFor || o.again || order.Stage == kv.ChangingKeys && order.Source != 0
+		o.isCalledFor = o.isCalledFor || o.again || order.Stage == kv.ChangingKeys && order.IsExport
 	}
 	if order.Verb == jobs.Advance && order.Stage == kv.ChangingKeys && len(tx.Changes()) > 0 && o.changer != o {
 		if last := o.finisher; last != nil && last == o.changer {

@@ -51,8 +51,8 @@ type show struct {
 	dismissals  []func()
 	lastLateAt  time.Duration
 	subscribers []*viewer
-	// source is that of its file, and zero unless that is an export.
-	source uint64
+	// isExport says what its file is.
+	isExport bool
 	// changer is the last operator who was allowed to change keys, and finisher the same one once it has reported success.
 	changer, finisher *operator
 	// isCalledFor is set if the job that is about to change keys may repeat the last.
@@ -68,7 +68,7 @@ const claimsOfAShow, mostOrders = 5, 4000
 
 func (w *world) newShow(prefix string) *show {
 	s := &show{w: w, prefix: prefix, items: make([][]jobs.Item, w.ensembles), pool: prefix + "{" + prefix + "}", fan: &caller{w: w, pass: replaying},
-		source: pick[uint64](w.rand, 0, 1), changedAt: make([]time.Duration, w.ensembles)}
+		isExport: pick(w.rand, false, true), changedAt: make([]time.Duration, w.ensembles)}
 	add := func(item kv.Item) {
 		s.items[w.ensembleOf(item.Key)] = append(s.items[w.ensembleOf(item.Key)], jobs.Item{Item: item})
 	}

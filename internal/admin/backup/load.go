@@ -105,7 +105,7 @@ func (b *Backup) findUnfinished() {
 		first, _ := slot.Range(ensemble, b.Ensembles)
 		restarted[ensemble] = b.Closed.Has(first)
 	}
-	b.Jobs = bulk.Saved(b.closures, restarted)
+	b.Jobs = bulk.Saved(b.closures, restarted, cmp.Or(b.Settings, new(Settings)).Generation)
 }
 
 // noteFate takes in what an entry says of work that spans ensembles.

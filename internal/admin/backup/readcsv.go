@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -42,18 +43,18 @@ func sheetOf(start []byte) (sheet, error) {
 	lineOf := func(i int) int { return 1 + strings.Count(strings.Join(lines[:i], ""), "\n") }
 	for i, line := range lines {
 		for _, comma := range separators {
-			cells := cellsOf(strings.ToLower(line), comma)
+			cells, hasMore := cellsOf(strings.ToLower(line), comma)
 			key, value := slices.Index(cells, "key"), slices.Index(cells, "value")
 			switch {
 			case key < 0 || value < 0:
 				continue
 			case slices.Contains(cells[key+1:], "key") || slices.Contains(cells[value+1:], "value"):
 				return sheet{}, &lineError{lineOf(i), errors.New("two columns have the same name")}
-			case strings.Count(strings.Join(lines[:i+1], ""), `"`)%2 == 1:
+			case strings.Count(strings.Join(lines[:i+1], ""), `"`)%2 == 1 || hasMore:
 				return sheet{}, &lineError{lineOf(i), errors.New("a quote in the header, or above it, is not closed")}
 			}
 			if row := slices.IndexFunc(lines[:i], func(line string) bool { return mayBeRow(line, comma, key, value) }); row >= 0 {
-				return sheet{}, &lineError{lineOf(row), fmt.Errorf("it may be a row, but the header is on line %d; move it below that, or remove it", lineOf(i))}
+				return sheet{}, &lineError{lineOf(row), fmt.Errorf("it may be a row, but the header is on line %d; move it below that, or leave its line empty", lineOf(i))}
 			}
 			spaced := comma != '\t' && strings.Contains(quoted.ReplaceAllString(line, "_"), string(comma)+" ")
 			return sheet{comma, lineOf(i+1) - 1, lineOf(i) - 1, key, value, len(cells), true, spaced}, nil
@@ -79,7 +80,7 @@ func sheetOf(start []byte) (sheet, error) {
 // mayBeRow is for a line above the header. A title fills only one cell, which is not in the key's column, or else has no other beside it.
 func mayBeRow(line string, comma rune, key, value int) bool {
 	filled := slices.DeleteFunc(strings.FieldsFunc(line, func(r rune) bool { return strings.ContainsRune(separators, r) }), func(cell string) bool { return !isFilled(cell) })
-	cells := cellsOf(line, comma)
+	cells, _ := cellsOf(line, comma)
 	return !excelsHint.MatchString(line) && (len(filled) > 1 || len(cells) > max(key, value) && isFilled(cells[key]))
 }
 
@@ -93,16 +94,17 @@ var (
 	heading = regexp.MustCompile(`^\pL[\pL _.#-]*$`)
 )
 
-var unseen = []*unicode.RangeTable{unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Other_Default_Ignorable_Code_Point}
+var unseen = []*unicode.RangeTable{unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector}
 
-func cellsOf(line string, comma rune) []string {
+// cellsOf reports too whether text is left over, as when a quote in the middle of a cell has joined the next lines to this one.
+func cellsOf(line string, comma rune) (_ []string, hasMore bool) {
 	rows := csv.NewReader(strings.NewReader(line))
 	rows.Comma, rows.LazyQuotes, rows.TrimLeadingSpace = comma, true, comma != '\t'
 	cells, _ := rows.Read()
 	for i := range cells {
 		cells[i] = strings.TrimSpace(cells[i])
 	}
-	return cells
+	return cells, rows.InputOffset() < int64(len(line))
 }
 
 // readCSV takes rows of keys and values, as strings. Without a prefix, it finds the longest that all the keys have.
@@ -194,7 +196,8 @@ func (s *Show) settlePrefix(given *string, common *commonPrefix) error {
 	} else if given != nil {
 		s.Prefix = []byte(*given)
 	} else {
-		s.Prefix, s.strayRow = common.result()
+		prefix, err := common.result()
+		s.Prefix, s.flaw = prefix, cmp.Or(s.flaw, err)
 	}
 	return nil
 }

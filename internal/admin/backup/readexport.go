@@ -12,8 +12,6 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/brightgate/tutti/internal/protocol/bulk"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -110,7 +108,7 @@ func explainJSON(err error) error {
 }
 
 func (s *Show) begin(l *Line, expected *string) (err error) {
-	s.Cluster, s.At, s.Source = l.Cluster, l.At, max(xxh3.HashString(l.Cluster), 1)
+	s.At, s.IsExport = l.At, true
 	switch s.Prefix, err = either("prefix", l.Prefix, l.PrefixBase64); {
 	case l.Type != "export":
 		return errors.New(`the first line must have the type "export"`)

@@ -36,9 +36,8 @@ type Show struct {
 	Keys, Outside int
 	// Needs is about how much memory one copy of them takes.
 	Needs int64
-	// Cluster and At say where and when it was exported, if the file does.
-	Cluster string
-	At      time.Time
+	// At says when it was exported, if the file does.
+	At time.Time
 	// Skipped counts the lines above a CSV file's header.
 	Skipped int
 
@@ -49,8 +48,9 @@ type Show struct {
 	// piles has each ensemble's, in the order in which they are written. Pending is the bytes that they have not spooled yet.
 	piles   [][pileCount]pile
 	pending int
-	// strayRow says why the prefix of a CSV file cannot be told from its keys.
-	strayRow error
+	// flaw names a line that is damaged, or for which the prefix of a CSV file cannot be told from its keys.
+	flaw    error
+	isUTF16 bool
 	// outsidePools has the encoded items of those, by their keys.
 	outsidePools map[string][]byte
 }
@@ -82,7 +82,10 @@ func ReadShow(ctx context.Context, file io.Reader, prefix *string, ensembles int
 	}
 	_ = os.Remove(spool.Name()) // Where an open file cannot be removed, Close does it.
 	s := &Show{spool: spool, out: bufio.NewWriterSize(spool, blockBytes), piles: make([][pileCount]pile, ensembles), outsidePools: map[string][]byte{}}
-	text := transform.NewReader(&meteredReader{Reader: file, ctx: ctx, progress: progress}, unicode.BOMOverride(transform.Nop))
+	raw := bufio.NewReader(&meteredReader{Reader: file, ctx: ctx, progress: progress})
+	mark, _ := raw.Peek(2)
+	s.isUTF16 = string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+	text := transform.NewReader(raw, unicode.BOMOverride(transform.Nop))
 	if err := s.fill(bufio.NewReaderSize(text, blockBytes), prefix); err != nil {
 		s.Close()
 		return nil, err
@@ -134,7 +137,7 @@ func (s *Show) fill(in *bufio.Reader, prefix *string) error {
 	if err := s.out.Flush(); err != nil {
 		return spoolError(err)
 	}
-	return cmp.Or(s.finish(), s.strayRow)
+	return cmp.Or(s.finish(), s.flaw)
 }
 
 // add takes a checked item, and whether it or its pool lacks the prefix. The digest covers the items as the file has them, and
@@ -142,7 +145,10 @@ func (s *Show) fill(in *bufio.Reader, prefix *string) error {
 func (s *Show) add(item *bulk.Item, strays bool) {
 	s.scratch = item.Append(s.scratch[:0])
 	s.File += xxh3.Hash(s.scratch)
-	item.Guarded = item.Guarded || s.Source == 0 // A CSV file cannot say which of its rows are sales.
+	if mended := []byte("\ufffd"); s.isUTF16 && s.flaw == nil && bytes.Contains(slices.Concat(item.Key, item.Value, item.Pool), mended) {
+		s.flaw = &lineError{item.Line, errors.New("it has half a UTF-16 character, or the mark U+FFFD for one; mend it, or save the file as UTF-8")}
+	}
+	item.Guarded = item.Guarded || !s.IsExport // A CSV file cannot say which of its rows are sales.
 	piles := &s.piles[slot.Ensemble(slot.Of(item.Key), len(s.piles))]
 	p := &piles[earlyItems]
 	if item.Timer.IsDuration() {

@@ -64,6 +64,11 @@ func TestACSVFileIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		"PK\x03\x04":                                                         "the file is a workbook",
 		"[\n  {\"type\": \"export\"}]":                                       "the file is a JSON array",
 
+		"key,value,width (\")\ne1:a,x,22\"\ne1:b,y,\n": "line 1: a quote in the header",
+		"\xff\xfee\x001\x00,\x00\x3d\xd8\n\x00":        "line 1: it has half a UTF-16 character",
+		"\xff\xfee\x001\x00,\x00x":                     "line 1: it has half a UTF-16 character",
+		"key,value\ne1:a\ufe0f,x\n":                    "line 2: the key \"e1:a\ufe0f\" has a control character, or",
+
 		"e1:a,x\nkey,value\ne1:b,y\n":          "line 1: it may be a row",
 		"Seats\ne1:a,\nkey,value\ne1:b,y\n":    "line 2: it may be a row",
 		"e1:a;x\nnote,value,key\n,y,e1:b\n":    "line 1: it may be a row",

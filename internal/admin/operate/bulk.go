@@ -92,6 +92,7 @@ type ImportOptions struct {
 	// Prefix is nil unless it was given.
 	Prefix       *string
 	Merge, Again bool
+	Others       bulk.OtherClaims
 }
 
 // Import writes the keys of a file, whose size is zero if that is not known. Run again, it finishes an import that was interrupted.
@@ -109,7 +110,7 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 		return fmt.Errorf("nothing was written: %w", err)
 	}
 	defer show.Close()
-	if options.Merge && options.Prefix == nil && show.Source == 0 {
+	if options.Merge && options.Prefix == nil && !show.IsExport {
 		return fmt.Errorf("nothing was written: --merge closes keys that are not the file's, so say which with --prefix; the file's keys all start with %q", show.Prefix)
 	}
 	o.say("The file is whole: %s, for the prefix %q.", count(show.Keys, "key"), show.Prefix)
@@ -117,10 +118,10 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 		o.say("That leaves out %s above the header.", count(show.Skipped, "line"))
 	}
 	if show.Outside > 0 {
-		o.say("That includes %s outside the prefix, since a pool comes with all its claims. A pool out there that has stayed keeps its capacity and its other claims as they are now.", count(show.Outside, "key"))
+		o.say("That includes %s outside the prefix, since a pool comes with all its claims. A pool out there that exists here keeps its capacity.", count(show.Outside, "key"))
 	}
 	command.Job, command.Items, command.Merge, command.Again = show.Job, show, options.Merge, options.Again
-	command.Returns = show.Cluster == w.cluster.Cluster.String()
+	command.Others = options.Others
 	command.Fits = func(same int) error {
 		return o.checkRoom(ctx, float64(show.Needs)*float64(show.Keys-same)/float64(max(show.Keys, 1)))
 	}
@@ -139,24 +140,23 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 	case bulk.Done:
 		o.say("Imported %s, with guards. The prefix %q is open to clients.", count(show.Keys, "key"), show.Prefix)
 	default:
-		w.howToReplay(show, command.Returns)
+		w.howToReplay(show)
 	}
 	return nil
 }
 
-func (w *walk) howToReplay(show *backup.Show, returns bool) {
-	instant, requestKeys := "their export", "Use each request's own key, so that a resend finds its reply."
+// howToReplay leaves the choice of request keys to a look at each. No record says which saved replies a cluster has.
+func (w *walk) howToReplay(show *backup.Show) {
+	instant := "their export"
 	if !show.At.IsZero() {
 		instant = backup.Stamp(show.At)
-	}
-	if returns {
-		requestKeys = "Use fresh request keys, since this cluster still has the old ones' saved replies, and would apply nothing."
 	}
 	w.say(`Imported %s, as they were at %s. The prefix %q stays closed to clients, since later sales are missing.
   1. Put back from your own records what was sold or refunded since then, through a gateway that you then stop:
        tutti gateway --replay --listen 127.0.0.1:6390
-     %s
-  2. tutti open --prefix %s`, count(show.Keys, "key"), instant, show.Prefix, requestKeys, shellWord(string(show.Prefix)))
+     First ask EXISTS of each request key. One that exists has its old reply, and would apply nothing, so give
+     those requests fresh request keys that have never been used. The others keep their own, so that a resend finds its reply.
+  2. tutti open --prefix %s`, count(show.Keys, "key"), instant, show.Prefix, shellWord(string(show.Prefix)))
 }
 
 // checkRoom refuses keys that would fill a node, and so stop every other sale. It takes them to be spread evenly.

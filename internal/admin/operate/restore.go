@@ -13,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/admin/backup"
 	"github.com/brightgate/tutti/internal/network/rpc"
 	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -112,7 +113,7 @@ func (p printer) describeBackup(b *backup.Backup, at time.Time) {
 	}
 	p.warnOfClosedSlots(b.Manifest)
 	for _, c := range b.Jobs.List {
-		p.say("Warning: the prefix %[2]q was closed for its %[1]s. A restore leaves it closed, and that command must be run again.", c.Name(), c.Prefix)
+		p.say("Warning: the prefix %[2]q was closed for its %[1]s. A restore leaves it closed. %[3]s", c.Name(), c.Prefix, wayOut(string(c.Prefix), c.Name(), c.Stage == kv.Replaying))
 	}
 }
 

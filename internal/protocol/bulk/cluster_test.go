@@ -154,7 +154,7 @@ var seats = func() (f file) {
 
 var (
 	importing = kv.Job{Prefix: []byte("s:"), File: 1}
-	moving    = kv.Job{Prefix: []byte("s:"), File: 1, Source: 7}
+	moving    = kv.Job{Prefix: []byte("s:"), File: 1, IsExport: true}
 	deleting  = kv.Job{Prefix: []byte("s:")}
 )
 

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -8,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
-	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
 // File is what an import writes.
@@ -32,6 +32,8 @@ type Batch struct {
 // A closure lists the pools that its import has made, and one write must have room for all the closures.
 const mostPoolBytes = 256 << 10
 
+const mostClaimsNamed = 20
+
 // Import writes the Items, and returns how many of those with the prefix were there before this run. An export then stays closed.
 // An import that has been done before writes nothing, and succeeds only if its keys are still there.
 func (c *Command) Import() (same int, _ Outcome, _ error) {
@@ -39,17 +41,7 @@ func (c *Command) Import() (same int, _ Outcome, _ error) {
 		same, err = c.check()
 		return err
 	}, func(done []int) (err error) {
-		if c.copies == nil && c.Source != 0 {
-			_, _, err = c.Survey()
-		}
-		if err == nil {
-			err = c.Each("written", func(ensemble int) error {
-				if err := c.release(ensemble); err != nil {
-					return err
-				}
-				return c.write(ensemble, false, done[ensemble])
-			})
-		}
+		err = c.Each("written", func(ensemble int) error { return c.write(ensemble, false, done[ensemble]) })
 		if err == nil {
 			err = c.Each("given their holds", func(ensemble int) error { return c.write(ensemble, true, done[ensemble]) })
 		}
@@ -57,6 +49,7 @@ func (c *Command) Import() (same int, _ Outcome, _ error) {
 	})
 	if errors.Is(err, ErrRepeat) {
 		var found comparison
+		c.Others = ignoreOthers
 		if found, err = c.compareAll(false); err == nil && found.missing > 0 {
 			err = Refusal{fmt.Errorf("%d of its keys have gone", found.missing)}
 		}
@@ -75,8 +68,7 @@ func (c *Command) check() (same int, err error) {
 	}
 	found, err := c.compareAll(tally.Keys()+tally.Replies == 0)
 	if others := tally.Keys() - tally.ClaimsOutside - tally.MadePools - found.same; err == nil && others > 0 && !c.Merge {
-		err = Refusal{fmt.Errorf("the prefix %q has other keys than the file's, %d in all; if it is the right prefix, --merge "+
-			"keeps them, but closes them to clients during the import", c.Prefix, others)}
+		err = c.refuseOtherKeys(others)
 	}
 	if err == nil && c.run == 0 && c.Fits != nil {
 		if err = c.Fits(found.same); err != nil {
@@ -100,14 +92,7 @@ func (c *Command) compareAll(isEmpty bool) (all comparison, _ error) {
 
 // compare rehearses an ensemble's batches or, if the prefix is empty, those that stray from it.
 func (c *Command) compare(ensemble int, isEmpty bool, found *comparison) error {
-	released, err := c.released(ensemble)
-	if err != nil {
-		return err
-	}
 	taken, made, madeBytes := map[string]int64{}, map[string]bool{}, 0
-	for _, t := range released {
-		taken[string(t.Pool)] -= t.Amount
-	}
 	for batch, err := range c.Items.Batches(ensemble) {
 		var a Answer
 		if err == nil && (batch.Strays || !isEmpty) {
@@ -115,7 +100,7 @@ func (c *Command) compare(ensemble int, isEmpty bool, found *comparison) error {
 		}
 		if err != nil {
 			return err
-		} else if at := slices.IndexFunc(a.Takes, func(t Take) bool { return t.Amount > 0 && taken[string(t.Pool)] > t.Left }); at >= 0 {
+		} else if at := slices.IndexFunc(a.Takes, func(t Take) bool { return taken[string(t.Pool)] > t.Left }); at >= 0 {
 			a.Conflict = conflict(a.Takes[at].Line, a.Takes[at].Key, errPoolIsShort)
 		}
 		for _, t := range a.Takes {
@@ -135,38 +120,34 @@ func (c *Command) compare(ensemble int, isEmpty bool, found *comparison) error {
 	return nil
 }
 
-// released returns an ensemble's copies that the file lacks.
-func (c *Command) released(ensemble int) ([]Take, error) {
-	if c.copies == nil || len(c.copies[ensemble]) == 0 {
-		return nil, nil
-	}
-	left := map[string]Take{}
-	for _, t := range c.copies[ensemble] {
-		left[string(t.Key)] = t
-	}
-	for batch, err := range c.Items.Batches(ensemble) {
-		if err != nil {
-			return nil, err
+// refuseOtherKeys names the prefix's claims that the file lacks. Another show's import may have brought them before they were refunded.
+func (c *Command) refuseOtherKeys(others int) error {
+	each := make([][]string, c.Ensembles())
+	if err := c.Each("searched", func(ensemble int) error {
+		lacked := map[string]bool{}
+		err := c.pages(ListClaims, ensemble, func(a Answer) {
+			for _, key := range a.Claims {
+				lacked[string(key)] = true
+			}
+		})
+		for batch, reading := range c.Items.Batches(ensemble) {
+			err = cmp.Or(err, reading)
+			for r := codec.NewReader(batch.Items); err == nil && r.More(); {
+				delete(lacked, string(ReadItem(&r).Key))
+			}
 		}
-		for r := codec.NewReader(batch.Items); r.More(); {
-			delete(left, string(ReadItem(&r).Key))
-		}
+		each[ensemble] = slices.Sorted(maps.Keys(lacked))
+		return err
+	}); err != nil {
+		return err
 	}
-	return slices.Collect(maps.Values(left)), nil
-}
-
-func (c *Command) release(ensemble int) error {
-	released, err := c.released(ensemble)
-	for some := range slices.Chunk(released, deletedPerPage) {
-		var keys []byte
-		for _, t := range some {
-			keys = (&Item{Item: kv.Item{Key: t.Key}}).Append(keys)
-		}
-		if _, err := c.order(Order{Verb: Release, Ensemble: ensemble, Items: keys}); err != nil {
-			return err
-		}
+	why := fmt.Sprintf("the prefix %q has other keys than the file's, %d in all; if it is the right prefix, --merge "+
+		"keeps them, but closes them to clients during the import", c.Prefix, others)
+	if claims := slices.Concat(each...); len(claims) > 0 {
+		why += fmt.Sprintf(".\nClaims are %d of them, such as %q. If they came with another show's import, "+
+			"first release those that have been refunded since, or their places stay taken", len(claims), claims[:min(len(claims), mostClaimsNamed)])
 	}
-	return err
+	return Refusal{errors.New(why)}
 }
 
 func (c *Command) write(ensemble int, late bool, done int) error {
@@ -185,11 +166,5 @@ func (c *Command) write(ensemble int, late bool, done int) error {
 }
 
 func (c *Command) orderOf(verb Verb, ensemble int, b Batch) Order {
-	o := Order{Verb: verb, Ensemble: ensemble, From: b.From, Items: b.Items, Pools: b.Pools, Returns: c.Returns}
-	for i := 0; b.Strays && i < len(c.past); i++ {
-		if c.past[i].Source == c.Source {
-			o.Moved = append(o.Moved, c.past[i].Prefix)
-		}
-	}
-	return o
+	return Order{Verb: verb, Ensemble: ensemble, From: b.From, Items: b.Items, Pools: b.Pools, Others: c.Others}
 }

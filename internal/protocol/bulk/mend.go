@@ -28,7 +28,7 @@ func (c *Command) mend(all []kv.Closures) (closed []kv.Closure, over []kv.Job, _
 	for _, job := range jobsOf(all) {
 		if !job.Overlaps(string(c.Prefix)) {
 			continue
-		} else if held := closureOf(all[Home], job.Prefix); held != nil && !isOver(held) && held.Generation >= c.generation {
+		} else if held := closureOf(all[Home], job.Prefix); held != nil && !isOver(held) && held.Generation >= c.generation || isAtRest(all, held) {
 			closed = append(closed, *held)
 			continue
 		}
@@ -51,15 +51,24 @@ func (c *Command) mend(all []kv.Closures) (closed []kv.Closure, over []kv.Job, _
 	return closed, over, nil
 }
 
+// isAtRest reports whether a half-done job has closed every ensemble, and has no command that could go on. It needs no
+// mending, which a cluster below Version would refuse.
+func isAtRest(all []kv.Closures, held *kv.Closure) bool {
+	return held != nil && held.By == 0 && held.Stage == kv.ChangingKeys &&
+		!slices.ContainsFunc(all, func(cs kv.Closures) bool { return runOf(closureOf(cs, held.Prefix)) != held.Run })
+}
+
 // Saved returns what a restore needs of every ensemble's closures at one instant: the jobs that Mend would find unfinished, with
-// all their pools, and the runs that are over.
-func Saved(all []kv.Closures, restarted []bool) (saved kv.Closures) {
+// all their pools, and the runs that are over. An import that has let a replay in stays whole, or its next run would undo that.
+func Saved(all []kv.Closures, restarted []bool, generation uint32) (saved kv.Closures) {
 	for _, found := range jobsOf(all) {
 		if job := halfDone(all, found.Prefix, restarted); job != nil {
 			c := kv.Closure{Job: *job, Run: latestOf(all, job.Prefix).Run, Stage: kv.ChangingKeys}
 			for _, closures := range all {
 				if held := closureOf(closures, job.Prefix); held != nil {
-					c.Pools = append(c.Pools, held.Pools...)
+					if c.Pools = append(c.Pools, held.Pools...); held.Run == c.Run && isWhole(held, generation) {
+						c.Stage = kv.Replaying
+					}
 				}
 			}
 			slices.SortFunc(c.Pools, bytes.Compare)

@@ -108,7 +108,7 @@ func TestARunThatHasCrossedALossReportsNoSuccessOfHalfAShow(t *testing.T) {
 				if _, n := c.count(); err == nil && n != want && !wasFinished {
 					t.Fatalf("the %s succeeds with %d seats, after the ensembles %03b have lost data at its order %d", job.Name(), n, lost, stop)
 				}
-				if c.stopsIn = 0; job.Source != 0 && lost != 7 && c.open("s:", false) == nil {
+				if c.stopsIn = 0; job.IsExport && lost != 7 && c.open("s:", false) == nil {
 					if _, n := c.count(); n != want {
 						t.Fatalf("%d seats are opened, after the ensembles %03b have lost data at the order %d", n, lost, stop)
 					}
@@ -199,4 +199,58 @@ func TestOldCopiesOfJobsThatOverlapBlockNeitherTheMendingNorEachOther(t *testing
 		t.Fatalf("the mending ends with %v, and leaves %+v closed", err, closed)
 	}
 	must(t, errors.Join(c.run(wider), c.run(importing)))
+}
+
+// restored returns a new cluster with a backup of c.
+func (c *cluster) restored() *cluster {
+	all := make([]kv.Closures, ensembles)
+	for i, keys := range c.keys {
+		stored, _ := keys.Get(kv.ClosuresName)
+		all[i] = kv.ReadClosures(stored)
+	}
+	saved, other := Saved(all, c.restarted[:], c.generation), c.copy()
+	other.generation, other.restarted = c.generation+1, [ensembles]bool{true, true, true}
+	for i := range ensembles {
+		other.transact(i, func(tx *kv.Txn) { tx.Restore(ShareOf(saved, i, ensembles).Entry(1)) })
+	}
+	return other
+}
+
+func TestAfterARestoreNoImportIsWrittenOverItsReplay(t *testing.T) {
+	for stop, err := 1, errKilled; err != nil; stop++ {
+		c := newCluster()
+		c.stopsIn = stop
+		err, c.stopsIn = c.run(moving), 0
+		want := len(seats)
+		for _, seat := range seats {
+			if c.transact(ensembleOf(string(seat.Key)), func(tx *kv.Txn) { tx.Pass.Early = true; kv.Raw{Txn: tx}.Purge(seat.Key) }) && c.closure(Home) != nil && c.closure(ensembleOf(string(seat.Key))) != nil {
+				want--
+			}
+		}
+		c = c.restored()
+		must(t, errors.Join(c.run(moving), c.open("s:", false)))
+		if _, n := c.count(); n != want {
+			t.Fatalf("a backup from after %d orders ends with %d seats, and not %d", stop, n, want)
+		}
+	}
+}
+
+func TestARestoreTakesNoImportForWholeThatHasLostDataSince(t *testing.T) {
+	c := newCluster()
+	must(t, c.run(moving))
+	c.lose(0b010, newCluster())
+	if err := c.restored().open("s:", false); !errors.Is(err, ErrUnfinished) {
+		t.Errorf("opening two thirds of a show ends with %v", err)
+	}
+}
+
+// A cluster below Version refuses every order that could change anything.
+func TestARestoredJobNeedsNoMending(t *testing.T) {
+	c := newCluster()
+	c.halfDo(importing)
+	c = c.restored()
+	c.past = []*cluster{}
+	if closed, err := c.mend(); err != nil || len(closed) != 1 || len(c.past) > 0 {
+		t.Errorf("the mending makes %d writes, and ends with %v and %v", len(c.past), closed, err)
+	}
 }

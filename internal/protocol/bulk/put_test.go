@@ -20,11 +20,26 @@ func parkOf(capacity int64) Item {
 	return Item{Item: kv.Item{Key: []byte(park), Form: table.PoolForm, Capacity: capacity}}
 }
 
-func (c *cluster) move(prefix string, f file) error {
-	return c.with(kv.Job{Prefix: []byte(prefix), File: uint64(prefix[0]), Source: 7}, func(command *Command) error {
-		command.Items = f
+func (c *cluster) move(prefix string, f file) error { return c.moveWith(WriteOthers, false, prefix, f) }
+
+func (c *cluster) moveWith(others OtherClaims, merge bool, prefix string, f file) error {
+	return c.with(kv.Job{Prefix: []byte(prefix), File: uint64(prefix[0]), IsExport: true}, func(command *Command) error {
+		command.Items, command.Others, command.Merge = f, others, merge
 		return carryOut(command)
 	})
+}
+
+// expectRefusal checks that an import names its reason, and changes and closes nothing.
+func (c *cluster) expectRefusal(t *testing.T, others OtherClaims, prefix string, f file, says ...string) {
+	t.Helper()
+	before, _ := c.parking()
+	err := c.moveWith(others, false, prefix, f)
+	for _, words := range says {
+		if !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), words) {
+			t.Fatalf("the import ends with %v, and not with %s", err, words)
+		}
+	}
+	c.expectParking(t, before)
 }
 
 func (c *cluster) parking() (sums kv.Sums, isOpen bool) {
@@ -78,63 +93,89 @@ func TestOnlyAPoolThatIsAsItWasExportedMayEndOverItsCapacity(t *testing.T) {
 	}
 }
 
-func TestAShowsOwnExportReplacesTheCopiesThatAnothersHasBrought(t *testing.T) {
-	for _, isLasting := range []bool{true, false} {
-		export := func(claims ...Item) file {
-			for i := range claims {
-				claims[i].MakesPool = !isLasting
-			}
-			if isLasting {
-				return append(claims, parkOf(9))
-			}
-			return claims
-		}
-		first := export(claim("a:{p}kept", 1, 9, 0), claim("a:{p}later", 1, 9, 0), claim("b:{p}kept", 2, 9, 0), claim("b:{p}shrunk", 2, 9, 0), claim("b:{p}refunded", 3, 9, 0))
-		second := export(claim("a:{p}kept", 1, 9, 0), claim("a:{p}later", 1, 9, 0), claim("b:{p}kept", 2, 9, 0), claim("b:{p}shrunk", 1, 9, 0), claim("b:{p}new", 4, 9, 0))
-		start := newCluster()
-		must(t, errors.Join(start.move("a:", first), start.open("a:", false)))
-		start.expectParking(t, kv.Sums{Capacity: 9, Sold: 9})
-		start.put("a:{p}later", "") // It is refunded here, and not at the source.
-		for stop, err := 1, errKilled; err != nil; stop++ {
-			c := start.copy()
-			c.stopsIn = stop
-			if err, c.stopsIn = c.move("b:", second), 0; !c.has("b:{p}kept") {
-				t.Fatalf("after %d orders a fan can take what has been sold", stop)
-			}
-			must(t, errors.Join(c.move("b:", second), c.open("b:", false)))
-			if c.expectParking(t, kv.Sums{Capacity: 9, Sold: 8}); c.has("b:{p}refunded") || c.has("a:{p}later") {
-				t.Fatal("a refund has been undone")
-			}
-		}
-	}
+// bothKinds gives a test exports with a lasting car park, and then with one that takes have made.
+func bothKinds(test func(export func(claims ...Item) file)) {
+	test(func(claims ...Item) file { return append(claims, parkOf(9)) })
+	test(func(claims ...Item) file { return claims })
 }
 
-// The car park has the prefix of the show that moves second.
-func TestAPoolThatCameAheadOfItsShowKeepsItsOtherClaimsAsTheyAreHere(t *testing.T) {
+func TestAnImportNamesAClaimOfItsPrefixThatCameWithAnotherShowAndDeletesNone(t *testing.T) {
+	bothKinds(func(export func(...Item) file) {
+		c, second := newCluster(), export(claim("a:{p}1", 1, 9, 0), claim("b:{p}kept", 2, 9, 0))
+		must(t, errors.Join(c.move("a:", export(claim("a:{p}1", 1, 9, 0), claim("b:{p}kept", 2, 9, 0), claim("b:{p}refunded", 3, 9, 0))), c.open("a:", false)))
+		c.expectRefusal(t, Ask, "b:", second, `such as ["b:{p}refunded"]`)
+
+		merged := c.copy()
+		must(t, errors.Join(merged.moveWith(Ask, true, "b:", second), merged.open("b:", false)))
+		merged.expectParking(t, kv.Sums{Capacity: 9, Sold: 6})
+
+		c.put("b:{p}refunded", "")
+		must(t, errors.Join(c.moveWith(Ask, false, "b:", second), c.open("b:", false)))
+		c.expectParking(t, kv.Sums{Capacity: 9, Sold: 3})
+	})
+}
+
+func TestOnlyTheOperatorSaysWhatBecomesOfAnotherShowsMissingClaim(t *testing.T) {
+	bothKinds(func(export func(...Item) file) {
+		c, both := newCluster(), export(claim("a:{p}1", 1, 9, 0), claim("b:{p}1", 2, 9, 0))
+		c.expectRefusal(t, Ask, "b:", both, `"a:{p}1"`, "--other-claims")
+		// Whether b was only rehearsed here, or has been refunded, its claim is missing.
+		must(t, errors.Join(c.move("b:", both), c.open("b:", false), c.run(kv.Job{Prefix: []byte("b:")}), c.run(kv.Job{Prefix: []byte("a:")})))
+		c.expectRefusal(t, Ask, "a:", both, `"b:{p}1"`, "--other-claims")
+		for others, sold := range map[OtherClaims]int64{WriteOthers: 3, SkipOthers: 1} {
+			for stop, err := 1, errKilled; err != nil; stop++ {
+				c := c.copy()
+				c.stopsIn = stop
+				err, c.stopsIn = c.moveWith(others, false, "a:", both), 0
+				if c.moveWith(Ask, false, "a:", both) != nil { // A second run that lacks the flag must not guess either.
+					must(t, c.moveWith(others, false, "a:", both))
+				}
+				must(t, c.open("a:", false))
+				c.expectParking(t, kv.Sums{Capacity: 9, Sold: sold})
+			}
+		}
+	})
+}
+
+func TestShowsThatShareAPoolCanWaitForOneReplay(t *testing.T) {
+	c, both := newCluster(), file{claim("a:{p}1", 1, 9, 0), claim("b:{p}1", 2, 9, 0), parkOf(9)}
+	c.setParking(9)
+	must(t, errors.Join(c.move("a:", both), c.moveWith(Ask, false, "b:", both)))
+	c.expectParking(t, kv.Sums{Capacity: 9, Sold: 3})
+}
+
+func TestNoClaimIsSkippedInAPoolThatAnImportMakesOrOwns(t *testing.T) {
 	c, export := newCluster(), file{claim("b:{p}kept", 1, 9, 0), claim("b:{p}refunded", 2, 9, 0), claim("park{p}own", 4, 9, 0), parkOf(9)}
+	c.expectRefusal(t, SkipOthers, "b:", export, `"park{p}own"`, "absent here")
+	owner := newCluster()
+	must(t, errors.Join(owner.moveWith(SkipOthers, false, "park", export), owner.open("park", false)))
+	owner.expectParking(t, kv.Sums{Capacity: 9, Sold: 7})
+
+	// Here the pool comes ahead of the show whose prefix it has.
 	must(t, errors.Join(c.move("b:", export), c.open("b:", false)))
 	c.put("b:{p}refunded", "")
-	export = append(export, claim("order{p}later", 1, 9, 0))
-	must(t, errors.Join(c.move("park", export), c.open("park", false)))
-	c.expectParking(t, kv.Sums{Capacity: 9, Sold: 6})
-
-	// A delete takes them all, so they must all come back.
-	must(t, errors.Join(c.run(kv.Job{Prefix: []byte("park")}), c.move("park", export), c.open("park", false)))
-	c.expectParking(t, kv.Sums{Capacity: 9, Sold: 8})
+	c.expectRefusal(t, Ask, "park", export, `"b:{p}refunded"`, "may have been released")
+	c.expectRefusal(t, SkipOthers, "park", export, `"b:{p}refunded"`, "may have been released")
 }
 
-func TestAClaimThatIsNoCopyFromTheSameClusterIsNeverReplaced(t *testing.T) {
+func TestAnImportClosesNoPoolThatTakesHaveMadeHere(t *testing.T) {
 	c := newCluster()
-	must(t, errors.Join(c.move("a:", file{claim("a:{p}1", 1, 9, 0), claim("b:{p}1", 2, 9, 0), parkOf(9)}), c.open("a:", false)))
-	merge := func(job kv.Job, key string) {
-		must(t, c.with(job, func(command *Command) error {
-			command.Items, command.Merge = file{claim(key, 1, 9, 0), parkOf(9)}, true
-			return carryOut(command)
-		}))
+	must(t, errors.Join(c.move("b:", file{claim("b:{p}1", 4, 6, 0)}), c.open("b:", false)))
+	c.expectRefusal(t, WriteOthers, "a:", file{claim("a:{p}1", 2, 6, 0), parkOf(8)}, `"park{p}"`, "POOL.SET")
+	must(t, c.run(kv.Job{Prefix: []byte("a:")}))
+	c.expectParking(t, kv.Sums{Capacity: 6, Sold: 4})
+}
+
+func TestAScanShowsNoPoolThatAnImportHasClosed(t *testing.T) {
+	c := newCluster()
+	must(t, c.move("a:", file{claim("a:{p}1", 2, 6, 0), parkOf(8)}))
+	for start, want := range map[string]bool{"par": false, "other": true} {
+		if got := c.transact(ensembleOf(park), func(tx *kv.Txn) {
+			kv.Names{Txn: tx, Reaches: func(j kv.Job) bool { return j.Overlaps(start) }}.Scan(0, 10, func(table.Entry) {})
+		}); got != want {
+			t.Errorf("a scan for %s is let in: %v", start, got)
+		}
 	}
-	merge(kv.Job{Prefix: []byte("a:"), File: 2, Source: 7}, "a:{p}2")
-	merge(kv.Job{Prefix: []byte("b:"), File: 3, Source: 8}, "b:{p}2")
-	c.expectParking(t, kv.Sums{Capacity: 9, Sold: 5})
 }
 
 func TestAnImportGuardsAKeyThatLacksOnlyThat(t *testing.T) {

@@ -62,9 +62,10 @@ const (
 type Command struct {
 	Cluster
 	kv.Job
-	// Items is nil for a delete. Merge lets an import leave other keys under its prefix, and Returns is as in Order.
-	Items          File
-	Merge, Returns bool
+	// Items is nil for a delete. Merge lets an import leave other keys under its prefix.
+	Items  File
+	Merge  bool
+	Others OtherClaims
 	// Again insists on a job that has been done before.
 	Again bool
 	// Fits, unless nil, says why the cluster has no room for the Items, of which so many are there already.
@@ -77,9 +78,7 @@ type Command struct {
 	looked     bool
 	// past has the runs that are over, or wait for a replay, in order.
 	past []kv.Closure
-	// copies has those of each ensemble, once they have been counted.
-	copies [][]Take
-	run    uint64
+	run  uint64
 	// untouched is set while this run has the prefix, and neither it nor an earlier one can have changed a key.
 	untouched bool
 	began     bool
@@ -94,11 +93,10 @@ func Start(cluster Cluster, by uint64) (*Command, error) {
 // Survey counts what a delete would meet, and returns the latest closure of the prefix that any ensemble has, or nil.
 func (c *Command) Survey() (all Tally, closed *kv.Closure, err error) {
 	found, closures := make([]Tally, c.Ensembles()), make([]kv.Closures, c.Ensembles())
-	c.copies = make([][]Take, c.Ensembles())
 	err = c.Each("counted", func(ensemble int) error {
 		return c.pages(Count, ensemble, func(a Answer) {
 			found[ensemble].add(a.Found)
-			closures[ensemble], c.copies[ensemble] = a.Closures, append(c.copies[ensemble], a.Takes...)
+			closures[ensemble] = a.Closures
 		})
 	})
 	for i := range found {
@@ -121,12 +119,18 @@ func (c *Command) Delete() (deleted int, _ Outcome, _ error) {
 	return deleted, outcome, err
 }
 
-// Dismiss takes the place of a delete that has nothing to do. It closes nothing, but no run that started earlier can go on.
+// Dismiss takes the place of a delete that has nothing to do. It closes nothing, but is remembered as any other.
 func (c *Command) Dismiss() error {
-	if _, _, err := c.takeStock(); err != nil {
+	if _, all, err := c.takeStock(); err != nil {
 		return err
+	} else if latestOf(all, c.Prefix) != nil {
+		return ErrTakenOver
 	}
-	return c.begin(kv.Withdrawn)
+	err := c.begin(kv.Finished)
+	if err == nil {
+		_, err = c.open(kv.Closure{Job: c.Job, Run: c.run, Stage: kv.Finished})
+	}
+	return err
 }
 
 // carryOut takes a job through its stages. Check may refuse a job that has changed nothing yet. It runs before the prefix is closed
@@ -169,7 +173,7 @@ func (c *Command) carryOut(check func() error, work func(done []int) error) (Out
 	}
 	// An ensemble that has lost data since its last write turns this order down.
 	stage := kv.ChangingKeys
-	if c.Source != 0 {
+	if c.IsExport {
 		stage = kv.Replaying
 	}
 	if err == nil {
@@ -221,8 +225,9 @@ func (c *Command) Open(giveUp bool) (hasFinished bool, _ error) {
 	}
 	latest := cmp.Or(held, latestOf(all, c.Prefix))
 	if latest == nil {
+		isOpen := all[Home].Find(func(j kv.Job) bool { return j.Overlaps(string(c.Prefix)) }) == nil
 		for _, past := range slices.Backward(c.past) {
-			if bytes.Equal(past.Prefix, c.Prefix) {
+			if isOpen && bytes.Equal(past.Prefix, c.Prefix) {
 				return past.Stage == kv.Finished, nil
 			}
 		}
@@ -305,9 +310,11 @@ func (c *Command) begin(stage kv.Stage) error {
 		} else if err := obstacle(home.Closures, c.Job); err != nil && stage != kv.ChangingKeys {
 			return err
 		}
-		c.began = c.began || stage != kv.Withdrawn
+		c.began = c.began || stage != kv.Finished
 		if home, err = c.do(Order{Verb: Begin, Ensemble: Home, Job: c.Job, Run: runOf(held), Ended: home.Ended, Stage: stage}); err == nil && !home.Outdated {
-			if held = closureOf(home.Closures, c.Prefix); held != nil {
+			if held = closureOf(home.Closures, c.Prefix); stage == kv.Finished {
+				c.run = home.Ended
+			} else if held != nil {
 				c.run, c.untouched = held.Run, held.Stage == kv.ClosingPrefix
 			}
 			return nil

@@ -159,3 +159,23 @@ func TestAJobThatTheLastReleaseLeftIsFinished(t *testing.T) {
 		t.Errorf("%d are closed, and %d seats are there", closed, n)
 	}
 }
+
+func TestADeleteThatFoundNoKeysIsNotDoneTwiceEither(t *testing.T) {
+	for _, lost := range []int{0, 1 << Home} {
+		c := newCluster()
+		must(t, c.with(deleting, (*Command).Dismiss))
+		c.lose(lost, newCluster())
+		c.put(firstSeat, "sold")
+		if err := c.run(deleting); !errors.Is(err, ErrRepeat) || !c.has(firstSeat) {
+			t.Errorf("the second ends with %v, after the ensembles %03b have lost data", err, lost)
+		}
+	}
+}
+
+func TestAPrefixIsNotCalledOpenWhileAWiderOneIsClosed(t *testing.T) {
+	c := newCluster()
+	must(t, errors.Join(c.run(kv.Job{Prefix: []byte("s:1")}), c.run(moving)))
+	if err := c.open("s:1", false); !errors.Is(err, ErrNotClosed) {
+		t.Errorf("opening it ends with %v", err)
+	}
+}

@@ -27,14 +27,12 @@ type Order struct {
 	Generation uint32
 	// Run is that of the command. For Begin it is the one that had the prefix at a Look, or zero, and Ended is what that Look found.
 	Run, Ended uint64
-	// Stage is for Advance and Open. Begin may give ChangingKeys to close a prefix again after a loss, or Withdrawn to leave only a record.
+	// Stage is for Advance and Open. Begin may give ChangingKeys to close a prefix again after a loss, or Finished to leave only a record.
 	Stage kv.Stage `json:",omitzero"`
 	// From is a cursor of table.Scan, or else how many of the ensemble's items come before Items. Pools is as in Batch.
-	From         int    `json:",omitzero"`
-	Items, Pools []byte `json:",omitzero"`
-	// Returns is set if the items were exported from this very cluster. Moved has the other prefixes that have come here from theirs.
-	Returns bool     `json:",omitzero"`
-	Moved   [][]byte `json:",omitzero"`
+	From         int         `json:",omitzero"`
+	Items, Pools []byte      `json:",omitzero"`
+	Others       OtherClaims `json:",omitzero"`
 }
 
 // A Verb is what an Order does.
@@ -51,14 +49,15 @@ const (
 	// Close and Open are for each ensemble.
 	Close
 	Open
-	// Write imports some items, and Delete deletes one page of the keys. Release deletes the copies that have the items' keys.
+	// Write imports some items, and Delete deletes one page of the keys.
 	Write
 	Delete
-	Release
+	// ListClaims is a Count that also gives the keys of the claims with the prefix.
+	ListClaims
 )
 
 // Changes reports whether an order can change anything.
-func (v Verb) Changes() bool { return v >= Begin }
+func (v Verb) Changes() bool { return v >= Begin && v <= Delete }
 
 // An Answer is what came of an Order.
 type Answer struct {
@@ -77,9 +76,11 @@ type Answer struct {
 	Found         Tally `json:",omitzero"`
 	Same, Missing int   `json:",omitzero"`
 	// Takes and Made are for Compare, which cannot tell what earlier batches would have taken, or which pools outside the prefix they
-	// would have made. Count gives the copies as Takes, and leaves them out of Found.
+	// would have made.
 	Takes []Take   `json:",omitzero"`
 	Made  [][]byte `json:",omitzero"`
+	// Claims is for ListClaims.
+	Claims [][]byte `json:",omitzero"`
 }
 
 // A Take is a claim that an import would make, and what that and the batch's earlier ones would leave of its pool.
@@ -132,7 +133,7 @@ type Step struct {
 
 // NewStep checks an order for one of so many ensembles.
 func NewStep(o *Order, ensembles int) (s *Step, err error) {
-	if o.Verb < Look || o.Verb > Release || o.From < 0 || o.Stage > kv.Replaying || len(o.Prefix) > table.MaxKeyBytes || o.Verb == Delete && o.File != 0 {
+	if o.Verb < Look || o.Verb > ListClaims || o.From < 0 || o.Stage > kv.Replaying || o.Others > ignoreOthers || len(o.Prefix) > table.MaxKeyBytes || o.Verb == Delete && o.File != 0 {
 		return nil, errors.New("the order is malformed")
 	} else if o.Verb.Changes() && o.By == 0 {
 		return nil, errors.New("this tutti is older than the nodes; run the command with their release")
@@ -159,14 +160,14 @@ func (s *Step) Run(txn *kv.Txn) {
 		return
 	}
 	switch o.Verb {
-	case Count:
+	case Count, ListClaims:
 		s.count(tx, cmp.Or(held, new(kv.Closure)))
 	case Compare:
 		s.put(tx, cmp.Or(held, new(kv.Closure)), s.items, tx.Basis().Now.Elapsed)
 		tx.Discard()
 	case Begin, Close, Open:
 		s.Outdated = !s.closeOrOpen(tx, held)
-	case Advance, Write, Delete, Release:
+	case Advance, Write, Delete:
 		s.Outdated = held == nil || held.Run != o.Run || !held.Is(o.Job) || !s.work(tx, held)
 	}
 	if o.Verb != Look && o.Verb != Begin && o.Verb != Open {
@@ -202,7 +203,7 @@ func (s *Step) closeOrOpen(tx kv.Raw, held *kv.Closure) bool {
 		return false
 	case runOf(held) != o.Run || s.Ended != o.Ended || o.Stage != kv.ChangingKeys && obstacle(s.Closures, o.Job) != nil:
 		return held != nil && held.Run != o.Run && held.By == o.By && held.Is(o.Job) // An earlier try has applied.
-	case o.Stage == kv.Withdrawn:
+	case o.Stage == kv.Finished:
 		s.remember(uint64(tx.Version()))
 	default:
 		s.take(held, uint64(tx.Version()))
@@ -267,9 +268,6 @@ func (s *Step) work(tx kv.Raw, held *kv.Closure) bool {
 	case o.Verb == Advance:
 		held.Stage, held.Generation = o.Stage, o.Generation
 		tx.Urge(kv.Settling)
-	case o.Verb == Release:
-		s.release(tx)
-		return true
 	case o.Verb == Delete:
 		if held.Done += s.delete(tx, held); len(tx.Changes()) == 0 {
 			return true
@@ -325,10 +323,10 @@ func (s *Step) count(tx kv.Raw, held *kv.Closure) {
 		if _, shown := e.Shown(); !shown || tx.Basis().Now.Reaches(e.Expiry.Due()) {
 			return
 		}
+		if s.order.Verb == ListClaims && e.Form() == table.ClaimForm && s.isInside(e.Key) {
+			s.Claims = append(s.Claims, bytes.Clone(e.Key))
+		}
 		switch claim := table.ReadClaim(e); {
-		case s.isCopy(tx, e):
-			s.Takes = append(s.Takes, Take{Key: bytes.Clone(e.Key), Pool: bytes.Clone(claim.Pool), Amount: claim.Amount})
-			return
 		case e.Kind == table.Saved:
 			found.Replies++
 			return
@@ -358,11 +356,6 @@ func (s *Step) delete(tx kv.Raw, held *kv.Closure) (deleted int) {
 	s.page(tx, held, func() bool { return len(tx.Changes()) >= deletedPerPage }, func(e table.Entry) {
 		if e.Kind != table.Saved {
 			tx.Purge(e.Key)
-		}
-		if unmarked := e.Unmarked(); unmarked.IsPool() {
-			if note, stored := tx.Load(copiedPoolName(e.Key)); stored {
-				tx.Change(table.Entry{Key: note.Key})
-			}
 		}
 	})
 	for _, change := range tx.Changes() {

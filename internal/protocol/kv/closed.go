@@ -19,8 +19,8 @@ type Job struct {
 	Prefix []byte
 	// File is the digest of what is imported, and zero for a delete.
 	File uint64 `json:",string"`
-	// Source is a digest of the cluster from which the file was exported, and zero unless it is an export.
-	Source uint64 `json:",string"`
+	// IsExport is set if the file is one, and so lacks later sales.
+	IsExport bool `json:",omitzero"`
 }
 
 // Is reports whether two jobs are the same.
@@ -109,7 +109,7 @@ func ReadClosures(e table.Entry) (cs Closures) {
 		c := Closure{Job: Job{Prefix: slices.Clone(r.Bytes()), File: r.Fixed()}, Run: r.Uint(), Stage: Stage(r.Uint()), Done: int(r.Uint()), TimersFrom: elapsed.Time(r.Int())}
 		list := &cs.List
 		if e.Form() == table.JobsForm {
-			c.Source, c.By, c.Generation = r.Uint(), r.Uint(), uint32(r.Uint())
+			c.IsExport, c.By, c.Generation = r.Bool(), r.Uint(), uint32(r.Uint())
 			for pools := codec.NewReader(r.Bytes()); pools.More(); {
 				c.Pools = append(c.Pools, slices.Clone(pools.Bytes()))
 			}
@@ -125,7 +125,7 @@ func ReadClosures(e table.Entry) (cs Closures) {
 // Entry encodes cs. It has the form of cluster version 3 if that can say all, as when that version's backup is restored.
 func (cs Closures) Entry(version table.Seq) table.Entry {
 	form := table.ClosuresForm
-	if len(cs.Past) > 0 || slices.ContainsFunc(cs.List, func(c Closure) bool { return c.By != 0 || len(c.Pools) > 0 }) {
+	if len(cs.Past) > 0 || slices.ContainsFunc(cs.List, func(c Closure) bool { return c.By != 0 || c.IsExport }) {
 		form = table.JobsForm
 	}
 	b := codec.AppendUint([]byte{byte(form)}, cs.Ended)
@@ -137,7 +137,7 @@ func (cs Closures) Entry(version table.Seq) table.Entry {
 			for _, pool := range c.Pools {
 				pools = codec.AppendBytes(pools, pool)
 			}
-			b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.Source), c.By), c.Generation)
+			b = codec.AppendUint(codec.AppendUint(codec.AppendBool(b, c.IsExport), c.By), c.Generation)
 			b = codec.AppendBool(codec.AppendBytes(b, pools), i >= len(cs.List))
 		}
 	}
@@ -164,11 +164,11 @@ func (cs *Closures) Of(key []byte, isReplay bool) *Closure {
 	return nil
 }
 
-// Find returns the first job that is wanted, or nil. The closures may be nil.
+// Find returns the first job that is wanted, or nil. It asks about each of a job's Pools too, as if that were a prefix. The closures may be nil.
 func (cs *Closures) Find(wanted func(Job) bool) *Job {
 	for i := 0; cs != nil && i < len(cs.List); i++ {
-		if wanted(cs.List[i].Job) {
-			return &cs.List[i].Job
+		if c := &cs.List[i]; wanted(c.Job) || slices.ContainsFunc(c.Pools, func(pool []byte) bool { return wanted(Job{Prefix: pool}) }) {
+			return &c.Job
 		}
 	}
 	return nil

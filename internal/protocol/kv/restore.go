@@ -8,7 +8,11 @@ import (
 // A pool's sums are made afresh from its claims, which may come before it or after.
 func (tx *Txn) Restore(e table.Entry) {
 	if (Raw{tx}).PassClosures(); e.OfJobs() {
-		Raw{tx}.SetClosures(ReadClosures(e))
+		closures := ReadClosures(e)
+		for i := range closures.List {
+			closures.List[i].Generation = tx.basis.Generation // Their stages are true of what is restored.
+		}
+		Raw{tx}.SetClosures(closures)
 	}
 	if _, shown := e.Shown(); !shown || e.IsMark() || table.IsReserved(e.Key) {
 		return

@@ -42,8 +42,6 @@ const (
 	// ClosuresForm lists the prefixes that are closed to clients. JobsForm is the same entry from cluster version 4 on.
 	ClosuresForm
 	JobsForm
-	// CopiesForm notes a pool, or one write's claims, that an import has made outside its prefix.
-	CopiesForm
 )
 
 func (k Kind) formOf(value []byte) Form {

@@ -42,6 +42,9 @@ An "independent" check, review or audit was made by a language model that had no
 | [f05](f05-a-command-cut-off-in-its-count.md), [f06](f06-a-stalled-begin.md), [f07](f07-a-second-import.md), [f08](f08-a-second-delete-after-a-loss.md), [f09](f09-an-import-across-a-loss.md) | imports and deletes that stalled, were repeated, or ran across a loss |
 | [f04](f04-an-export-forgets-later-sales.md), [f10](f10-an-export-of-half-a-pool.md), [f11](f11-a-pool-with-an-old-capacity.md), [f12](f12-an-import-overfills-a-pool.md), [f13](f13-another-shows-refunded-claim.md) | exports that forgot later sales, and pools that shows share |
 | [f14](f14-a-total-row.md), [f15](f15-a-joined-csv-file.md) | CSV files with a stray row, or joined from two |
+| [no-guess-at-claims](no-guess-at-claims.md), [f160](f160-an-import-deleted-sold-claims.md), [f161](f161-refunded-claims-came-back.md), [f163](f163-giving-up-deleted-a-live-pool.md), [f165](f165-a-rehearsal-counted-as-a-move.md) | why an import asks about other shows' claims, and what its guesses had broken |
+| [f162](f162-a-restore-during-a-replay.md), [f164](f164-advice-on-request-keys.md), [f167](f167-claims-that-had-not-stayed.md) | replays into an import that were undone, or applied nothing |
+| [f166](f166-odd-csv-files.md), [f168](f168-jobs-that-0-5-0-has-left.md), [f169](f169-an-empty-delete-was-forgotten.md) | odd CSV files, jobs of 0.5.0, and a delete that found no keys |
 | [f58](f58-an-import-that-does-not-fit.md), [f59](f59-a-csv-import-changed-values.md), [f60](f60-a-return-on-every-value.md), [f61](f61-a-line-break-in-a-header.md), [f62](f62-three-bad-json-lines.md), [f63](f63-files-of-other-kinds.md) | files that an import misread or misjudged |
 | [f121](f121-status-across-a-broken-link.md), [f122](f122-an-old-throttle.md) | `status` when sides overlap; a throttle that outlasted its rebalance |
 | [F115](f115-an-ended-certificate-went-on-leading.md) | a node whose certificate had ended went on leading |

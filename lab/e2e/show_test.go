@@ -258,13 +258,15 @@ func TestAnExportsImportStaysClosedForAReplayAndNoCommandIsDoneTwice(t *testing.
 			t.Errorf("EXISTS of the request key %s gets %v and %v", name, got, err)
 		}
 	}
-	for _, request := range []string{"CAS.DO replay:ann" + sale, "EVAL redis.call('SET',KEYS[1],'y') 1 e1:plain", "DELIFEQ e1:{row0}:0 fan0"} {
+	for _, request := range []string{"CAS.DO replay:ann" + sale, "EVAL redis.call('SET',KEYS[1],'y') 1 e1:plain", "DELIFEQ e1:{row0}:0 fan0",
+		"CAS.DO replay:refund IFEQ e1:{a}late ann SET e1:{a}late ann DEL order:{ga}1"} {
 		_, err := replay.Do(s.ctx, strings.Fields(request)...)
 		devtest.Must(t, err)
 	}
 	s.says("open --prefix e1:", "is open to clients")
 	s.expect("CAS.DO bob"+sale, "[0 1]")
 	s.expect("GET e1:plain", "y")
+	s.expect("EXISTS order:{ga}1", "0")
 
 	// A backup remembers the jobs too.
 	restored := staged{fed{Cluster: devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 3, Backup: s.backUp()}), t: t, ctx: s.ctx}, s.file}

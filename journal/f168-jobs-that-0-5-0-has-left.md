@@ -6,7 +6,7 @@ An independent test found it. A CSV file's title was refused after the upgrade, 
 
 **Fix.** The error says to leave the line empty. The digest cannot change, since 0.5.0 has stored it. A half-done job that has closed every ensemble, and has no command of this release, needs no mending, so `open` passes it.
 
-After a loss of data at version 3 that has left a job open in some ensembles, `open` still needs `tutti upgrade finalize`. The changelog says to finish jobs before the upgrade.
+After a loss of data at version 3 that has left a job open in some ensembles, `open` still needs `tutti upgrade finalize`. The mending has to note its command and generation, which the old form cannot hold. The changelog says to finish jobs before the upgrade, and `bulk.TestKnownF168MendingAJobAfterALossNeedsClusterVersion4` shows the rest.
 
 **Test.** `bulk.TestARestoredJobNeedsNoMending`.
 

@@ -31,7 +31,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [F18](f18-a-replay-under-fresh-keys.md) | a named request applied twice after a restore and its replay |
 | [F100](f100-a-script-saw-half-a-hold.md) | a script saw half of a hold |
 | [G2](g02-a-repeat-after-keep.md) | a request that is repeated after its `KEEP` is a new one (open) |
-| [w41](w41-tls-close.md#the-fix-of-060) | a peek for TLS's close, before a write starts |
+| [w41](w41-tls-close.md#the-fix-of-060) | a look for TLS's close before a write starts, and a peek that failed |
 | [F101](f101-a-script-lost-its-turn.md) | a script lost its turn at a busy key |
 | [F111](f111-a-strangers-certificate.md) | a stranger's certificate at a node's old address ended watches and failed writes |
 | [F113](f113-addresses-were-never-renewed.md) | remembered addresses were never renewed |
@@ -55,6 +55,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [f30](f30-hung-disks-have-no-veto.md), [f31](f31-a-verdict-releases-a-sale.md) | two limits: neighbours whose disks hung, and a verdict that undoes a sale |
 | [k15-an-exact-fence](k15-an-exact-fence.md) | a fence without exceptions: built, timed and taken out again |
 | [f140-f142](f140-f142-what-the-zones-bounds-held-up.md), [f141](f141-a-restore-at-the-old-version.md) | what an independent test found in the fixes of zones and feeds |
+| [f150-f153](f150-f153-closes-on-a-guess.md) | what the fixes for phpredis and TLS's close broke at first |
 
 | Release 0.5.0 | |
 |---|---|

@@ -8,11 +8,11 @@
 
 **The fix.** A close after the late reply would not help, since the library reads what is in its socket first. So a gateway withholds the reply, and closes, when a client that has not named itself may have given up. It has three signs:
 
-- Input has waited in the socket through a stall of 1.9 s, and nothing else is unanswered. The input is not run.
+- A lone request, or one and its copy, has waited in the socket through a stall of 1.9 s, and nothing else is unanswered. The input is not run.
 - The reply to a lone request that is safe to repeat would come after 1.9 s. Only a gateway that has broken its promise of 1.5 s is so late.
 - More input comes when such a request has been unanswered for 0.4 s. The new input is not run.
 
-At first we closed in place of any late reply. A review pointed out that redis-rb 4 sends a write again after a close. Our test of that doubled nothing, probably because a gateway refuses all writes for 0.2 s after a pause. That is too thin to rely on. So a close now follows only what is safe to repeat, and spares a client that writes in small letters, as that one does.
+At first we closed in place of any late reply. A review pointed out that redis-rb 4 sends a write again after a close. Our own test of that doubled nothing, but [an independent one did](f150-f153-closes-on-a-guess.md). So a close now follows only what is safe to repeat, and spares a client that writes in small letters, as that one does.
 
 **The tests.** `clients.TestEveryLibraryKeepsItsPlaceAfterItsOwnTimeout`, `clients.TestPhpredisKeepsItsPlaceIfItSendsARequestAgainBeforeItsReply` and `clients.TestAStallOfAGatewayMakesNoLibraryRunAWriteAgain`.
 

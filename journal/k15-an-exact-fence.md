@@ -45,7 +45,20 @@ Five nodes, a gateway and the load shared four cores of a busy machine. The thre
 | `MSET`s of two slots | 338 (312–354) | 252 (222–926) | 463 (245–583) |
 | `MSET`s over 1,000 keys | 11 (10–12) | 8 (8–255) | 173 (62–188) |
 
-We had expected contended `MSET`s to suffer most. Their writes do not: those already go one at a time at the nodes. It is the plain hot key that suffers, since it gets one write for each commit where hundreds shared one. Commits took only 1 to 2.5 ms here, and one run of the exact fence already failed 33 `INCR`s. With commits of 3 ms, the queue of 500 callers is longer than a command's 1.4 s.
+The first and the last were then timed in the same way on a machine of 32 cores that ran nothing else, though its host was somewhat busy. No request failed.
+
+| | Writes a second, with exceptions | Exact | The median read, ms | Exact |
+|---|--:|--:|--:|--:|
+| Own keys | 24,403 (18,701–57,381) | 21,265 (18,843–22,833) | 4.3 | 4.7 |
+| One key | 34,392 (28,220–48,234) | 587 (543–624) | 15 | 834 |
+| One key, in pipelines | 97,622 (85,663–131,667) | 7,983 (7,662–10,279) | 7.4 | 122 |
+| One seat | 41,168 (38,005–52,266) | 3,064 (2,666–3,490) | 11 | 158 |
+| One pool | 2,716 (2,540–2,932) | 2,573 (2,500–2,575) | 98 | 100 |
+| Scripts in one slot | 7,516 (7,247–8,779) | 562 (555–636) | 9.5 | 333 |
+| `MSET`s of two slots | 206 (169–231) | 255 (191–291) | 451 | 387 |
+| `MSET`s over 1,000 keys | 7,480 (7,273–9,456) | 9,909 (5,409–10,190) | 3.1 | 3.6 |
+
+We had expected contended `MSET`s to suffer most. Their writes do not: those already go one at a time at the nodes. It is the plain hot key that suffers, since it gets one write for each commit where hundreds shared one. Commits took only 1 to 2.5 ms on the four cores, and one run of the exact fence already failed 33 `INCR`s. With commits of 3 ms, the queue of 500 callers is longer than a command's 1.4 s.
 
 Both exact designs also refuse a read of a key for as long as a long pipeline writes it, with no fault at all. `gateway.TestAReadHasNoPartOfADeepPipelineRefused` fails with either.
 

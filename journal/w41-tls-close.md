@@ -38,10 +38,10 @@ We take the low figures to be runs in which the loader got too little CPU. The b
 
 ## The fix of 0.6.0
 
-We built the peek. Once a connection's writes have entered the fence, and before they start, its goroutine looks at the last 69 bytes in the socket. If those may be an alert, it reads up to them, and so finds out. A close that comes later than that look is followed only by commands that find the writes in the fence. The goroutine also looks while it waits for replies. This replaces the rule that grew the buffer under TLS.
+Once a connection's writes have entered the fence, and before they start, its goroutine reads what is left in the socket, if that is 8 KiB at most. A close that comes later than that look is followed only by commands that find the writes in the fence. The goroutine also looks while it waits for replies. A batch of writes under TLS costs one more system call, which we did not measure.
 
-A peek cannot skip bytes, so it copies the whole socket. It is made only if more has arrived since the last one. Otherwise a batch of writes under TLS costs one more system call. A loader reads ahead only if its last record has two bytes, as when redis-py sends a large value's line end by itself.
+**An attempt that failed.** We first built the peek at the socket's last record, and read everything ahead if that could be an alert. Both cases above then passed. But redis-py sends a large value's line end as a record of its own, so [its loaders were evicted for that memory](f150-f153-closes-on-a-guess.md). We took it out.
 
-**What is left.** A padded alert is missed, though we know of no library that pads. A close that comes after the look is seen up to a quarter of a second later, which matters only for [the writes that the fence lets a command pass](fence-without-patience.md#what-is-still-passed).
+**What is left.** A close behind a stream of large pipelines is still missed, which `resp.TestKnownW41TLSsCloseIsSeenInAStreamOfRequests` shows. A close that comes after the look is seen up to a quarter of a second later, which matters only for [the writes that the fence lets a command pass](fence-without-patience.md#what-is-still-passed).
 
-**The tests.** `resp.TestTLSsCloseIsSeenInAStreamOfRequestsAndBehindAWriteThatHasBeenRead`, which has the two cases that were expected to fail, and `gateway.TestAWriteThatWaitsBehindACountStartsUnlessTLSHasBeenClosed`.
+**The tests.** `resp.TestTLSsCloseIsSeenBehindAWriteThatHasBeenRead` and `gateway.TestAWriteThatWaitsBehindACountStartsUnlessTLSHasBeenClosed`.

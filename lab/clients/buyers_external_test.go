@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -64,6 +65,57 @@ func TestKnownK17PhpredisGivesAnEmptyArrayForAFailedTransactionInAPipeline(t *te
 	}
 	keepsItsPlace(t, s.send, "the pipeline")
 	knownbug.Expect(t, "K17", failure)
+}
+
+func TestKnownK17PhpredisGivesFalseForAFailedMgetInAPipeline(t *testing.T) {
+	t.Parallel()
+	shareOneSlot(t)
+	s := newStall(t, phpredis, "plain")
+	seat := s.open()
+	s.fail(kv.PrefixClosed)
+	var failure error
+	if reply, err := s.step("pipedMget", "-", seat); err == nil {
+		failure = fmt.Errorf("a refused read gives %v, and nothing is thrown", reply)
+	}
+	knownbug.Expect(t, "K17", failure)
+}
+
+func TestPhpredisThrowsAndKeepsItsPlaceAtCommandsThatTuttiLacksOrRefuses(t *testing.T) {
+	t.Parallel()
+	shareOneSlot(t)
+	s := newStall(t, phpredis, "plain")
+	s.open()
+	for _, step := range [][]string{{"hScan", "f"}, {"sScan", "f"}, {"zScan", "f"}, {"acl", "log"}, {"send", "CAS.CANCEL," + strings.Repeat("k", 2000)}} {
+		if reply, err := s.step(step[0], "-", step[1]); err == nil {
+			t.Errorf("%s gives %v", step[0], reply)
+		}
+		keepsItsPlace(t, s.send, step[0])
+	}
+}
+
+// One worker is in a wait when the gateway stalls for longer than its timeout. The other's pipeline comes during the stall, and has time enough.
+func TestPhpredisNeitherLosesItsPlaceNorHangsAtAStalledGateway(t *testing.T) {
+	t.Parallel()
+	gateway := devtest.Gateway(t, devtest.Start(t, devcluster.Config{Nodes: 1, Ensembles: 1, Lease: 2 * time.Second}))
+	ctx, waiter, pipeliner := devtest.Context(t), phpredis.start(t, gateway.Addr, "plain"), phpredis.start(t, gateway.Addr, "plain")
+	_, err := waiter(ctx, "open", "hasty", "3000")
+	devtest.Must(t, err)
+	_, err = pipeliner(ctx, "open", "-")
+	devtest.Must(t, err)
+	var running sync.WaitGroup
+	running.Go(func() { _, _ = waiter(ctx, "send", "-", "CAS.WAIT,1000,seat,0") })
+	time.Sleep(300 * time.Millisecond)
+	gateway.Freeze()
+	running.Go(func() {
+		if _, err := pipeliner(ctx, "pipedReads", "-", "seat"); err != nil && !strings.Contains(err.Error(), "NOTAPPLIED") {
+			t.Errorf("the pipeline gives %v", err)
+		}
+	})
+	time.Sleep(3500 * time.Millisecond)
+	gateway.Thaw()
+	running.Wait()
+	time.Sleep(500 * time.Millisecond)
+	keepsItsPlace(t, waiter, "the wait")
 }
 
 // The gateway answers in time, and sees nothing more of the client until then.

@@ -10,10 +10,6 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
-
-	"github.com/brightgate/tutti/internal/network/tcp"
 )
 
 // maxDirect keeps a call short, since the collector cannot stop the world during one.
@@ -21,15 +17,15 @@ const maxDirect = 64 << 10
 
 // Conn returns a connection that behaves as c does. Its NetConn method gives c back.
 func Conn(c net.Conn) net.Conn {
-	socket, ok := c.(*net.TCPConn)
+	tcp, ok := c.(*net.TCPConn)
 	if !ok {
 		return c
 	}
-	raw, err := socket.SyscallConn()
+	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return c
 	}
-	d := &conn{TCPConn: socket, raw: raw}
+	d := &conn{TCPConn: tcp, raw: raw}
 	d.read, d.readOnce, d.write, d.writeOnce = d.in.read, d.in.readOnce, d.out.write, d.out.writeOnce
 	return d
 }
@@ -42,8 +38,6 @@ type conn struct {
 	read, readOnce, write, writeOnce func(fd uintptr) bool
 	// These belong to the goroutine that reads. emptied is set if the last read left nothing in the socket.
 	impatient, emptied bool
-	// taken counts the bytes that have been read, and peeked those up to the end of the last peek.
-	taken, peeked int
 }
 
 // transfer is the state of a read or write, kept here so that one allocates nothing.
@@ -67,7 +61,7 @@ func (d *conn) Read(b []byte) (int, error) {
 		}
 	}
 	n, err := d.in.run("read", d.raw.Read, attempt, b)
-	d.emptied, d.taken = n < min(len(b), maxDirect), d.taken+n
+	d.emptied = n < min(len(b), maxDirect)
 	switch {
 	case n == 0 && err == nil:
 		return 0, io.EOF
@@ -79,25 +73,7 @@ func (d *conn) Read(b []byte) (int, error) {
 
 func (d *conn) setImpatient(impatient bool) { d.impatient = impatient }
 
-// ignored takes the bytes before the end, which a peek cannot skip.
-var ignored [maxDirect]byte
-
-func (d *conn) peekEnd() (unread int, end []byte) {
-	unread = tcp.Unread(d.TCPConn)
-	if d.emptied = unread == 0; unread < longestAlert || d.taken+unread == d.peeked {
-		return unread, nil
-	}
-	var pieces [][]byte
-	for left := unread - longestAlert; left > 0; left -= len(ignored) {
-		pieces = append(pieces, ignored[:min(left, len(ignored))])
-	}
-	d.peeked, end = d.taken+unread, make([]byte, longestAlert)
-	// If this fails, the socket is broken, which is a hang-up too.
-	_ = d.raw.Control(func(fd uintptr) {
-		_, _, _, _, _ = unix.RecvmsgBuffers(int(fd), append(pieces, end), nil, unix.MSG_PEEK)
-	})
-	return unread, end
-}
+func (d *conn) noteUnread() { d.emptied = false }
 
 func (d *conn) Write(b []byte) (int, error) {
 	if len(b) == 0 || len(b) > maxDirect {

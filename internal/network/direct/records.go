@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+
+	"github.com/brightgate/tutti/internal/network/tcp"
 )
 
 // mostRecords keeps a call of ReadRest short.
@@ -12,27 +14,16 @@ const mostRecords = 256
 // impatient is a connection whose reads can be made to time out instead of waiting.
 type impatient interface {
 	setImpatient(bool)
-	// peekEnd counts the bytes in the socket, and returns the last of them unless it has done so before.
-	peekEnd() (unread int, end []byte)
+	noteUnread()
 }
 
-// longestAlert is the size of a record with TLS's close, under any cipher.
-const longestAlert = 69
-
-// MayEndInClose returns how many bytes have arrived for a TLS connection and are unread, and whether the last may be its close.
-// Only reading them can tell, since TLS 1.3 hides a record's type. It is for the goroutine that reads.
-func MayEndInClose(c *tls.Conn) (unread int, may bool) {
-	socket := impatientBeneath(c)
-	if socket == nil {
-		return 0, false
+// Unread is tcp.Unread for the goroutine that reads c. The next ReadRest finds those bytes, though the last read left none.
+func Unread(c net.Conn) int {
+	unread := tcp.Unread(c)
+	if socket := impatientBeneath(c); socket != nil && unread > 0 {
+		socket.noteUnread()
 	}
-	const alert, data, header, hiddenAlert = 21, 23, 5, 19
-	unread, end := socket.peekEnd()
-	for may = unread > 0 && unread < longestAlert; len(end) > header; end = end[1:] { // TLS may have the start of it.
-		size := len(end) - header
-		may = may || (end[0] == alert || end[0] == data && size == hiddenAlert) && string(end[1:header]) == string([]byte{3, 3, 0, byte(size)})
-	}
-	return unread, may
+	return unread
 }
 
 // ReadRest follows a Read of c, on the same goroutine. Under TLS that gives only one record, which may be one of many

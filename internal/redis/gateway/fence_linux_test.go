@@ -32,7 +32,6 @@ func TestAHangUpCountsThoughItIsStuckBehindAPipeline(t *testing.T) {
 	next.script("GET k => late")
 }
 
-// Under TLS 1.3, two bytes of data look just like the close.
 func TestAWriteThatWaitsBehindACountStartsUnlessTLSHasBeenClosed(t *testing.T) {
 	t.Parallel()
 	withCertificate := httptest.NewTLSServer(nil)

@@ -1,7 +1,9 @@
 package resp
 
 import (
+	"bytes"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,7 +14,8 @@ import (
 // phpredis misreads some replies, and may then take each later one for the next command's. But it throws when its connection
 // closes, and connects again. So a gateway closes the connection where a client that may be phpredis would lose its place.
 // Other libraries are as silent as it is, and may then send again what they have not heard of. So the close comes only if
-// nothing that is unanswered has run, or if that is a single request which is safe to repeat.
+// a single request is unanswered, and that has not run or is safe to repeat. In a pipeline, phpredis itself would wait out its
+// timeout for each reply that is left.
 
 const (
 	// lateAfter is when a client's own timeout may have come. That is past the time that a gateway promises, so only one that has stalled is so late.
@@ -33,7 +36,9 @@ type awaited struct {
 	since time.Time
 	// repeatable is set if the connection may be closed when the client may have given up.
 	repeatable bool
-	misread    misreading
+	// blocks is set if it may rightly take any time.
+	blocks  bool
+	misread misreading
 }
 
 // misreading is what phpredis makes of an error.
@@ -41,63 +46,75 @@ type misreading uint8
 
 const (
 	readsWell misreading = iota
-	// takesForNothing is that of MGET and SCAN, which seem to have found no keys. SCAN also leaves the error's text to be read later.
+	// takesForNothing is that of MGET and SCAN, which seem to have found no keys. Any kind of scan also leaves the error's text
+	// to be read later, as do two of ACL's subcommands.
 	takesForNothing
 	// waitsForMore is that of EXEC, after which it expects a reply to each queued command.
 	waitsForMore
 )
 
-// noteRequests is told of the first request of each input of a silent client. It reports whether the input may run.
-func (c *conn) noteRequests(first *parsed, alone bool) bool {
-	r, now, spec := &c.replies, time.Now(), first.call.Spec
+// noteRequests is told of the first requests of each input of a silent client, and whether they are all of it. It reports whether the input may run.
+func (c *conn) noteRequests(requests []parsed, whole bool) bool {
+	r, now, first := &c.replies, time.Now(), &requests[0]
 	var next awaited
 	var stalled time.Duration
-	if inline := c.input[0] != '*'; !inline && spec != nil && !c.signs.listedCommands && len(c.subscriptions) == 0 {
-		isOwn := spec.NamesItself() || strings.Contains(spec.Name, ".")
-		if c.signs.smallLetters = c.signs.smallLetters || !isOwn && first.args[0][0] >= 'a'; !c.signs.smallLetters && spec.Name != "hello" {
-			stalled = c.stalled(now, alone)
-		}
-		if alone {
+	if inline := c.input[0] != '*'; !inline && !c.signs.listedCommands && len(c.subscriptions) == 0 {
+		spec := first.call.Spec
+		isOwn := spec != nil && (spec.NamesItself() || strings.Contains(spec.Name, "."))
+		c.signs.smallLetters = c.signs.smallLetters || spec != nil && !isOwn && first.args[0][0] >= 'a'
+		if whole && len(requests) == 1 {
+			stalled = c.stalled(now)
 			next = c.awaiting(first, now.Add(-stalled))
+		} else if len(requests) > 1 && isOwn && slices.EqualFunc(first.args, requests[1].args, bytes.Equal) {
+			stalled = c.server.Gateway.Stalled(now) // It has been sent again.
 		}
 	}
 	r.mu.Lock()
-	last, idle := r.awaited, r.first == nil && r.ready == nil
+	last, idle, reason := r.awaited, r.first == nil && r.ready == nil, ""
 	if r.inputs++; !idle {
 		next = awaited{}
 	}
-	r.awaited = next
-	r.mu.Unlock()
-	switch {
-	case idle && stalled > lateAfter:
-		c.closeForPhpredis("its request has waited through a stall")
+	switch r.awaited = next; {
+	case idle && stalled > lateAfter && !c.signs.smallLetters && !wire.Is(first.args[0], "hello"):
+		reason = "its request has waited through a stall"
 	case last.repeatable && !r.writing.Load() && now.Sub(last.since) > impatientAfter:
-		c.closeForPhpredis("it has sent more, long after a request that is still unanswered")
-	default:
-		return true
+		reason, r.broken = "it has sent more, long after a request that is still unanswered", true
 	}
-	return false
+	r.mu.Unlock()
+	if reason != "" {
+		time.Sleep(closePause)
+		c.closeForPhpredis(reason)
+	}
+	return reason == ""
 }
 
-// stalled returns for how long the input may have waited in the socket.
-func (c *conn) stalled(now time.Time, oneRequest bool) time.Duration {
+// stalled returns for how long the request that has just been read has waited in the socket.
+func (c *conn) stalled(now time.Time) time.Duration {
 	stalled := c.server.Gateway.Stalled(now)
-	if socket, isTCP := tcp.Underlying(c.socket).(*net.TCPConn); stalled > 0 && oneRequest && isTCP {
+	if stalled == 0 {
+		return 0
+	}
+	if socket, isTCP := tcp.Underlying(c.socket).(*net.TCPConn); isTCP {
 		if age, known := tcp.Silence(socket); known {
-			return min(stalled, age) // It may have been sent after the stall.
+			return min(stalled, age)
 		}
 	}
-	return stalled
+	return min(stalled, now.Sub(c.profile.born), now.Sub(c.replies.lastSent()))
 }
 
 func (c *conn) awaiting(p *parsed, since time.Time) awaited {
-	spec, a := p.call.Spec, awaited{since: since}
-	a.repeatable = !c.signs.smallLetters && spec.Name != "cas.wait" && // That may rightly take any time.
-		(spec.Keys.First > 0 && !spec.Writes || spec.Name == "scan" || spec.NamesItself() || strings.HasPrefix(spec.Name, "cas."))
+	a := awaited{since: since}
+	if spec := p.call.Spec; spec != nil && !c.signs.smallLetters {
+		a.repeatable = spec.Keys.First > 0 && !spec.Writes || spec.Name == "scan" || spec.NamesItself() || strings.HasPrefix(spec.Name, "cas.")
+		a.blocks = spec.Name == "cas.wait"
+	}
 	switch word := string(p.args[0]); {
-	case word == "EXEC" && c.inMulti() && c.multi.stepwise:
-		a.misread = waitsForMore
-	case (word == "MGET" || word == "SCAN") && !c.inMulti():
+	case c.inMulti():
+		if word == "EXEC" && c.multi.stepwise {
+			a.misread = waitsForMore
+		}
+	case word == "MGET", word == "SCAN", word == "HSCAN", word == "SSCAN", word == "ZSCAN",
+		word == "ACL" && len(p.args) > 1 && (wire.Is(p.args[1], "getuser") || wire.Is(p.args[1], "log")):
 		a.misread = takesForNothing
 	}
 	return a
@@ -115,7 +132,7 @@ func (r *replies) vet(a awaited, inputs int, out *wire.Output) bool {
 		failure = out.FirstError()
 	}
 	switch {
-	case a.repeatable && time.Since(a.since) > lateAfter:
+	case a.repeatable && time.Since(a.since) > lateAfter && (!a.blocks || c.server.Gateway.Stalled(time.Now()) > lateAfter):
 		c.closeForPhpredis("its reply is late")
 		return false
 	case failure == "":
@@ -128,7 +145,7 @@ func (r *replies) vet(a awaited, inputs int, out *wire.Output) bool {
 	default:
 		if time.Sleep(closePause); stillWaits() {
 			word, _, _ := strings.Cut(failure, " ")
-			c.closeForPhpredis("its MGET or SCAN has failed with " + word)
+			c.closeForPhpredis("its MGET or scan has failed with " + word)
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/network/direct"
+	"github.com/brightgate/tutti/internal/network/tcp"
 	"github.com/brightgate/tutti/internal/redis/budget"
 	"github.com/brightgate/tutti/internal/redis/monitor"
 	"github.com/brightgate/tutti/internal/redis/wire"
@@ -22,6 +24,7 @@ type inbox struct {
 	parser    wire.Parser
 	argsLoan  fair.Loan // for the parser's list
 	filled    bool      // the last read filled the buffer
+	streaming bool      // the last read, under TLS, was large
 	activity  activity
 	ahead     readAhead
 }
@@ -117,12 +120,27 @@ func (in *inbox) read() *wire.Error {
 	return nil
 }
 
-// readRest adds what TLS has left unread to the n bytes that follow the input, and reports whether the client has closed behind that.
+// readRest adds what TLS has left unread to the n bytes that follow the input, and reports whether the client has closed
+// behind that. Only reading up to such a close shows it, so the buffer grows now, and not after its requests have run.
+// It takes all that has arrived, unless the last input was large too: a stream would then keep megabytes for as long as it lasted.
 func (in *inbox) readRest(n int) (_ int, closed bool) {
-	for c, more := in.conn, 0; ; {
-		room := in.input[len(in.input)+n : cap(in.input)]
-		more, closed = direct.ReadRest(c.socket, room)
-		if n += more; closed || more == 0 || more == len(room) {
+	c, before := in.conn, len(in.input)
+	if _, secured := c.socket.(*tls.Conn); !secured {
+		return n, false
+	}
+	most := busyInput
+	for {
+		more := 0
+		more, closed = direct.ReadRest(c.socket, in.input[before+n:cap(in.input)])
+		n += more
+		size, full := cap(in.input), before+n == cap(in.input)
+		if full && size >= most && !in.streaming && !c.budget.Memory.Scarce() {
+			in.streaming, most = true, min(size+tcp.Unread(c.socket)+busyInput, memberLimits.Bytes) // TLS has buffers of its own.
+		}
+		in.input = in.input[:before+n]
+		goesOn := !closed && (more > 0 && !full || full && size < most && c.role != auth.None && in.resize(min(2*size, most)))
+		if in.input = in.input[:before]; !goesOn {
+			in.streaming = n >= busyInput/2
 			return n, closed
 		}
 		if c.budget.Member.Due() {

@@ -128,7 +128,7 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 		size, err = c.parseCommands(a, input)
 	}
 	if len(a.requests) > 0 && len(input) == len(c.input) && c.forwarder != nil && c.signs.silent() {
-		if c.quitting = !c.noteRequests(&a.requests[0], len(a.requests) == 1 && size == len(input)); c.quitting {
+		if c.quitting = !c.noteRequests(a.requests, size == len(input)); c.quitting {
 			a.reset()
 		}
 	}

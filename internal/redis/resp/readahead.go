@@ -102,27 +102,22 @@ func (in *inbox) readAheadUntil(deadline time.Time) bool {
 }
 
 // catchUp is for Sender. The kernel can be asked about a hang-up at any time, but TLS can close without closing the socket, and
-// only reading up to that shows it. A bulk loader's socket is always full, so this reads only if it may end so.
+// only reading up to that shows it. This reads only what needs no loan, since a bulk loader could be evicted for one.
 func (in *inbox) catchUp() {
 	c, a := in.conn, &in.ahead
-	secured, isTLS := c.socket.(*tls.Conn)
-	if !isTLS || c.server.isNode() || c.visit != nil {
+	if _, secured := c.socket.(*tls.Conn); !secured || c.server.isNode() || c.visit != nil || a.overrun != nil {
 		return
 	}
-	unread, may := direct.MayEndInClose(secured)
-	if !may && (unread > 0 || !in.filled && len(a.chunks) == 0) { // Otherwise TLS may have kept some back.
-		return
+	const most = budget.Allowance / 2 // Each new chunk doubles the size.
+	if unread := direct.Unread(c.socket); unread > most || unread == 0 && !in.filled && len(a.chunks) == 0 {
+		return // TLS keeps nothing back unless the last read had too little room.
 	}
-	for left, n := unread+busyInput, 1; left > 0 && n > 0 && a.end == nil; left -= n {
+	for n := 1; n > 0 && a.size <= most && a.end == nil; {
 		room, closed := in.roomAhead(), false
 		if room == nil {
-			if may {
-				c.sender.Leave()
-				c.evict()
-			}
 			return
 		}
-		if n, closed = direct.ReadRest(secured, room); closed {
+		if n, closed = direct.ReadRest(c.socket, room); closed {
 			in.keepAhead(room, n, io.EOF)
 		} else {
 			in.keepAhead(room, n, nil)

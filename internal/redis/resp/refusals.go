@@ -1,7 +1,7 @@
 package resp
 
 import (
-	"strings"
+	"slices"
 
 	"github.com/brightgate/tutti/internal/network/auth"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -44,8 +44,8 @@ func (c *conn) audienceFor(call *command.Call) audience {
 		return silentExec
 	case call.HasScript():
 		return silentScript
-	case call.Spec.Keys.First > 0 && !(call.Spec.Writes && strings.HasPrefix(call.Spec.Name, "cas.")):
-		return silentClient // For a CAS write, false means what it says: nothing has applied.
+	case call.Spec.Keys.First > 0 && !slices.Contains([]string{"cas.do", "cas.set", "cas.del"}, call.Spec.Name):
+		return silentClient // For those three, false means what it says: nothing has applied.
 	}
 	return stockClient
 }

@@ -4,6 +4,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -56,5 +57,19 @@ func TestTheErrorOfASilentClientsExecFitsTheBufferOfPhpredis(t *testing.T) {
 	c.expect("OK", "QUEUED", "PREFIXCLOSED "+strings.Repeat("p", longestExecError))
 	if longest := len("-PREFIXCLOSED \r\n") + longestExecError; longest > buffer {
 		t.Errorf("an error may have %d bytes", longest)
+	}
+}
+
+func TestALateReplyBecomesACloseOnlyIfItsRequestIsAloneAndSafeToRepeat(t *testing.T) {
+	t.Parallel()
+	f := start(t, Config{Gateway: &fakeGateway{saw: func(*Forwarded) { time.Sleep(lateAfter) }}})
+	replies := map[string]string{"GET a": "closed", "CAS.DO {a}r SET a 1": "closed", "get a": "OK", "INCR a": "OK"}
+	callers := map[string]*testClient{}
+	for command := range replies {
+		callers[command] = f.dial()
+		callers[command].send(command)
+	}
+	for command, want := range replies {
+		callers[command].expect(want)
 	}
 }

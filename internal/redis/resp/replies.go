@@ -373,7 +373,7 @@ func (r *replies) send() {
 		r.conn.budget.Cover(&borrowed, 0)
 
 		r.mu.Lock()
-		if r.broken = broken; !r.awaited.since.IsZero() {
+		if r.broken = r.broken || broken; !r.awaited.since.IsZero() {
 			r.awaited.since = time.Now() // Until now the client had an earlier reply to read.
 		}
 		if r.backlog -= cost; r.backlog <= budget.Allowance {

@@ -106,3 +106,43 @@ func TestKnownK32AZoneThatIsLostAndReturnsLeavesMoreListsOfMembers(t *testing.T)
 	})
 	knownbug.Expect(t, "K32", failure)
 }
+
+// Every link carries 2 MB a second, which is plenty for the orders.
+func TestKnownL92HealingFillsLinksAndOrdersWait(t *testing.T) {
+	t.Parallel()
+	p := fleetOf(4, 3, 32)
+	p.healAfter = 5 * time.Second
+	var failure error
+	tell(t, p, func(s *story) {
+		s.settle()
+		for _, l := range s.ledgers[1:] {
+			n, fill := s.leader(l.id), &kv.Request{Op: bulk{count: 500, value: make([]byte, 1000)}, Finish: func(kv.Outcome, quorum.NodeID) {}}
+			n.step(func() { n.takeOn(l.id, fill) })
+			s.pass(s.lease / 2)
+		}
+		for _, n := range s.nodes {
+			n.limp.perByte = 500 * time.Nanosecond
+		}
+		shop := &caller{w: s.world, findsRoom: true}
+		longestOrder := func(during time.Duration) (longest time.Duration) {
+			for end := s.now + during; s.now < end; s.pass(50 * ms) {
+				began := s.now
+				shop.do([]string{"SET", fmt.Sprint("seat", began), "held"}, time.Minute, func(any, error) { longest = max(longest, s.now-began) })
+			}
+			s.await("all are answered", func() bool { return shop.underWay == 0 })
+			return longest
+		}
+		dead := s.nodes[0]
+		peers := s.peersOn(dead)
+		dead.crash()
+		s.pass(time.Second)
+		before := longestOrder(3 * time.Second)
+		s.require(s.peersOn(dead) == peers, "healing has begun too early")
+		during := longestOrder(10 * time.Second)
+		s.require(s.peersOn(dead) < peers, "nothing heals")
+		if during > max(20*before, s.lease) {
+			failure = fmt.Errorf("an order takes up to %v, and took %v before", during, before)
+		}
+	})
+	knownbug.Expect(t, "L92", failure)
+}

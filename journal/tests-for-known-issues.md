@@ -1,6 +1,6 @@
 # Tests for the known issues that had none
 
-Many rows of the README's list rested on the journal's word. Each of these now has a test that fails as expected. Those in the simulator repeat exactly.
+Many rows of the README's list rested on the journal's word. Each of these now has a test that fails as expected. Those in the simulator repeat exactly, and show their bugs with each of twelve streams of random numbers.
 
 | Row | What its test sees | Where |
 |---|---|---|
@@ -16,6 +16,9 @@ Many rows of the README's list rested on the journal's word. Each of these now h
 | K30 | Hot ensembles stay on the only node of the leaders' zone. | simulator |
 | K31 | A release takes 334 ms at a sold-out pool, and 149 ms without its orders. | simulator |
 | K32 | Nothing heals with three peers in three zones. A zone's return turns 4 lists of members into 11. | simulator |
+| L25 | A payment behind 8,000 holds is not made in a second, and one on another connection is. | a gateway and a stub |
+| L92 | On links of 2 MB a second, an order takes 1 ms with a node dead, and 5 s once healing begins. So healing alone can cause it. | simulator |
+| S90 | While a large reply is held up, another caller's read of 20 KB fails, and its small read does not. | a gateway and a stub |
 | L94 | A failover takes 1.6 s after a voter's two pauses. | simulator |
 | S65 | Losers at a watched pool get `NOTAPPLIED`, and none does without the subscriber. | simulator |
 

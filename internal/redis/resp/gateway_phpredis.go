@@ -113,7 +113,7 @@ func (c *conn) awaiting(p *parsed, since time.Time) awaited {
 		if word == "EXEC" && c.multi.stepwise {
 			a.misread = waitsForMore
 		}
-	case word == "MGET", word == "SCAN", word == "HSCAN", word == "SSCAN", word == "ZSCAN",
+	case word == "MGET" && len(p.args) > 1, word == "SCAN", word == "HSCAN", word == "SSCAN", word == "ZSCAN",
 		word == "ACL" && len(p.args) > 1 && (wire.Is(p.args[1], "getuser") || wire.Is(p.args[1], "log")):
 		a.misread = takesForNothing
 	}

@@ -67,7 +67,7 @@ func TestALateReplyBecomesACloseOnlyIfItsRequestIsAloneAndSafeToRepeat(t *testin
 	callers := map[string]*testClient{}
 	for command := range replies {
 		callers[command] = f.dial()
-		callers[command].send(command)
+		callers[command].Write(encode(strings.Fields(command)...))
 	}
 	for command, want := range replies {
 		callers[command].expect(want)

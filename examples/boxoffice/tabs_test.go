@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-func TestAPageThatCannotSeeItsOrderOffersNoPayment(t *testing.T) {
+// readyToPay has a fan hold two seats, in a browser behind a proxy.
+func readyToPay(t *testing.T) (*world, *proxy, browser) {
 	w := newWorld(t)
 	address := freeAddress(t)
 	w.startPart("web", "-listen", address, "-hold", "1h")
@@ -14,6 +15,11 @@ func TestAPageThatCannotSeeItsOrderOffersNoPayment(t *testing.T) {
 	b := openBrowser(t, p.address)
 	b.click("#best")
 	b.shows("#pay[aria-disabled=false]", "£190")
+	return w, p, b
+}
+
+func TestAPageThatCannotSeeItsOrderOffersNoPayment(t *testing.T) {
+	w, p, b := readyToPay(t)
 
 	p.fault.Store(&proxyFault{"/account", false})
 	name, customer := w.onlyCustomer()
@@ -28,13 +34,7 @@ func TestAPageThatCannotSeeItsOrderOffersNoPayment(t *testing.T) {
 }
 
 func TestAPaymentInDoubtThatHasFailedSaysSo(t *testing.T) {
-	w := newWorld(t)
-	address := freeAddress(t)
-	w.startPart("web", "-listen", address, "-hold", "1h")
-	p := startProxy(t, address)
-	b := openBrowser(t, p.address)
-	b.click("#best")
-	b.shows("#pay", "£190")
+	w, p, b := readyToPay(t)
 	name, customer := w.onlyCustomer()
 	otherTab := &Office{store: store{tutti: w.tutti}, holdTime: time.Hour}
 	p.during(t, proxyFault{"/pay", false}, func() { b.click("#pay") }, func() {
@@ -59,13 +59,7 @@ func TestAFanGetsHerCookieBeforeAnythingWaitsForTheCluster(t *testing.T) {
 }
 
 func TestARefusalDoesNotReplaceTheNewsThatAPaymentHasFailed(t *testing.T) {
-	w := newWorld(t)
-	address := freeAddress(t)
-	w.startPart("web", "-listen", address, "-hold", "1h")
-	p := startProxy(t, address)
-	b := openBrowser(t, p.address)
-	b.click("#best")
-	b.shows("#pay[aria-disabled=false]", "£190")
+	w, p, b := readyToPay(t)
 	name, customer := w.onlyCustomer()
 	office := &Office{store: store{tutti: w.tutti}, holdTime: time.Hour}
 	must(t, office.Hold(t.Context(), "rival", Hold{Block: 3, Row: 1, First: 1, Count: 1}))
@@ -77,13 +71,7 @@ func TestARefusalDoesNotReplaceTheNewsThatAPaymentHasFailed(t *testing.T) {
 }
 
 func TestTheNewsThatAPaymentHasFailedGoesWhenAnotherTabPays(t *testing.T) {
-	w := newWorld(t)
-	address := freeAddress(t)
-	w.startPart("web", "-listen", address, "-hold", "1h")
-	p := startProxy(t, address)
-	b := openBrowser(t, p.address)
-	b.click("#best")
-	b.shows("#pay[aria-disabled=false]", "£190")
+	w, p, b := readyToPay(t)
 	name, _ := w.onlyCustomer()
 	otherTab := &Office{store: store{tutti: w.tutti}, holdTime: time.Hour}
 	p.during(t, proxyFault{"/pay", false}, func() { b.click("#pay") }, func() {

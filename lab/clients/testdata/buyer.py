@@ -1,5 +1,6 @@
 """Takes the steps of a purchase through redis-py. buyers_test.go describes them."""
 
+import gc
 import json
 import logging
 import sys
@@ -85,6 +86,7 @@ class Buyer:
 
 def main() -> None:
     logging.disable()
+    gc.disable()  # Version 4 hangs if an abandoned pipeline is collected while its pool is locked.
     address, kind = sys.argv[1:]
     for line in sys.stdin:
         step, fan, *keys = line.split()

@@ -53,15 +53,9 @@ func retired(n *meta.Node) error {
 // and the new one inherits its peers or, if it was being drained or removed, that state.
 func Join(joiner meta.Node) Command {
 	return func(s *meta.State) ([]meta.Record, error) {
-		n := withState(&joiner, meta.Active)
-		n.Down = false
-		n.Overfull = false
-		n.Shunned = false
-		n.Awaited = false
-		n.Aside = false
-		n.Displaced = false
-		n.Gathers = false
-		n.ReplacementState = meta.Active
+		// The joiner has no say in its state or its conditions.
+		n := &meta.Node{ID: joiner.ID, Name: joiner.Name, Zone: joiner.Zone, Room: joiner.Room, Versions: joiner.Versions,
+			ClientAddr: joiner.ClientAddr, PeerAddr: joiner.PeerAddr, HTTPAddr: joiner.HTTPAddr}
 		known := s.Node(n.ID)
 		switch {
 		case n.ID == 0 || n.Name == "":
@@ -115,21 +109,11 @@ func rejoin(known, n *meta.Node) ([]meta.Record, error) {
 	if known.Name != n.Name || known.PeerAddr != n.PeerAddr {
 		return nil, fmt.Errorf("this data directory belongs to node %s at %s, and a copy of it must not run; start with an empty one", known.Name, known.PeerAddr)
 	}
-	n.Revision = known.Revision
-	n.State = known.State
-	n.Down = known.Down
-	n.Overfull = known.Overfull
-	n.Shunned = known.Shunned
-	n.Awaited = known.Awaited
-	n.Aside = known.Aside
-	n.Displaced = known.Displaced
-	n.Gathers = known.Gathers
-	n.Room = known.Room
-	n.Versions = known.Versions
-	if *n == *known {
+	moved := clone(known)
+	if moved.Zone, moved.ClientAddr, moved.HTTPAddr = n.Zone, n.ClientAddr, n.HTTPAddr; *moved == *known {
 		return nil, nil
 	}
-	return []meta.Record{n}, nil
+	return []meta.Record{moved}, nil
 }
 
 // Drain moves every peer off a node, which stays in the cluster.

@@ -257,16 +257,15 @@ func (r *Root) heal(d *draft) {
 		return
 	}
 	h.nextHeal = r.now.Add(leases(s, healEvery))
-	holders := holders(s)
-	if outage(s, holders) || !h.rollCall.repeat(r.now, s, h) {
+	if outage(s) || !h.rollCall.repeat(r.now, s, h) {
 		return
 	}
-	if r.healZone(d, overdue, holders) {
+	if r.healZone(d, overdue) {
 		return
 	}
 	for _, id := range overdue {
 		h.watches[id], r.mustPlan = watch{healed, h.watches[id].since}, true
-		if holders[id] {
+		if holdsAny(s, id) {
 			return
 		}
 	}
@@ -274,7 +273,7 @@ func (r *Root) heal(d *draft) {
 
 // HealingHeldBack reports whether healing is on, but will move no peers while so many nodes are down.
 func HealingHeldBack(s *meta.State) bool {
-	return s.Cluster.HealAfter > 0 && slices.ContainsFunc(s.Nodes(), func(n *meta.Node) bool { return n.Down && n.State < meta.Lost }) && outage(s, holders(s))
+	return s.Cluster.HealAfter > 0 && slices.ContainsFunc(s.Nodes(), func(n *meta.Node) bool { return n.Down && n.State < meta.Lost }) && outage(s)
 }
 
 // smallestOutage is the fewest nodes whose failure can be an outage.
@@ -283,7 +282,7 @@ const smallestOutage = 3
 // outage reports whether so much of the fleet is down that the cause is more likely a
 // network or a power feed than the machines. Copying all their data would only add load,
 // and they will probably be back. Nodes that hold nothing any more do not count, and nor does a lost zone.
-func outage(s *meta.State, holders map[quorum.NodeID]bool) bool {
+func outage(s *meta.State) bool {
 	dead, all, lost := 0, 0, lostZone(s)
 	for _, n := range s.Nodes() {
 		if lost != "" && n.Zone == lost {
@@ -291,25 +290,12 @@ func outage(s *meta.State, holders map[quorum.NodeID]bool) bool {
 		}
 		if alive(n) {
 			all++
-		} else if n.State < meta.Lost && holders[n.ID] {
+		} else if n.State < meta.Lost && holdsAny(s, n.ID) {
 			dead++
 			all++
 		}
 	}
 	return dead >= smallestOutage && 5*dead >= all
-}
-
-// holders returns the nodes that are in some view or target.
-func holders(s *meta.State) map[quorum.NodeID]bool {
-	found := make(map[quorum.NodeID]bool, len(s.Nodes()))
-	for e := range s.Ensembles() {
-		for _, list := range [...]quorum.List{e.View.Old, e.View.New, e.Target} {
-			for _, id := range list {
-				found[id] = true
-			}
-		}
-	}
-	return found
 }
 
 // removeEmptyNodes removes the leaving and lost nodes that hold nothing. It looks at
@@ -333,6 +319,7 @@ func (r *Root) removeEmptyNodes(d *draft) {
 
 func departing(n *meta.Node) bool { return n.State == meta.Leaving || n.State == meta.Lost }
 
+// holdsAny reports whether a node is in some view or target.
 func holdsAny(s *meta.State, id quorum.NodeID) bool {
 	for e := range s.Ensembles() {
 		if e.View.Has(id) || e.Target.Has(id) {

@@ -58,7 +58,7 @@ func declaredLostZone(s *meta.State) string {
 }
 
 // healZone gives up on the overdue nodes of the lost zone, and reports whether there were any.
-func (r *Root) healZone(d *draft, overdue quorum.List, holders map[quorum.NodeID]bool) (found bool) {
+func (r *Root) healZone(d *draft, overdue quorum.List) (found bool) {
 	var displaced []meta.Record
 	lost := lostZone(d.State)
 	for _, id := range overdue {
@@ -67,7 +67,7 @@ func (r *Root) healZone(d *draft, overdue quorum.List, holders map[quorum.NodeID
 			continue
 		}
 		r.health.watches[id], r.mustPlan, found = watch{healed, r.health.watches[id].since}, true, true
-		if holders[id] && !n.Displaced && n.State == meta.Active {
+		if !n.Displaced && n.State == meta.Active && holdsAny(d.State, id) {
 			n = clone(n)
 			n.Displaced, displaced = true, append(displaced, n)
 		}

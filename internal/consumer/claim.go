@@ -27,7 +27,16 @@ func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, on
 		v.refresh(ctx, time.Now().Add(-pollEvery), false)()
 		s.Except = v.down()
 	}
-	token := g.pages.tokenFor(s)
+	token, again := g.pages.tokenFor(s)
+	if again {
+		// The home counts no delivery under the token of the last one, so keep that only while earlier pages are pending.
+		first, _, err := g.Pending(ctx, feed.Selection{To: feed.LastID, Count: 1, Holder: s.Holder})
+		if err != nil {
+			return nil, rest, err
+		} else if len(first) == 0 || first[0].ID.Compare(s.From) >= 0 {
+			token = newToken()
+		}
+	}
 	for range tries {
 		result, err := g.order(ctx, feed.Order{Verb: feed.Claim, Consumer: consumer, Token: token, Selection: s, Entries: named(only)})
 		if err != nil {

@@ -20,14 +20,14 @@ type page struct {
 	token      uint64
 }
 
-func (p *pages) tokenFor(s feed.Selection) uint64 {
+// tokenFor also reports whether the last page is asked for again.
+func (p *pages) tokenFor(s feed.Selection) (token uint64, again bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// A page whose reply was lost is asked for again.
-	if last, has := p.last[s.Holder]; has && s.From != (feed.ID{}) && (s.From == last.next || s.From == last.from) {
-		return last.token
+	if last, has := p.last[s.Holder]; has && s.From.Time != 0 && (s.From == last.next || s.From == last.from) {
+		return last.token, s.From == last.from
 	}
-	return newToken()
+	return newToken(), false
 }
 
 // forget is for a consumer that may get new entries, some of which would belong in its earlier pages.

@@ -238,6 +238,26 @@ func TestAGroupKeepsAKeysEntriesInOrderAmongItsConsumers(t *testing.T) {
 	f.expect("XGROUP DESTROY feed:seats g", "0")
 }
 
+// Redis 7.0 gives the same counts.
+func TestEachReadOfAPendingEntryIsADelivery(t *testing.T) {
+	f := startFed(t, devcluster.Config{Nodes: 1, Ensembles: 4}, "--max-memory 16MB")
+	f.do("SET hall:{a}1 x", "SET hall:{a}2 x")
+	entries := f.read("ann", ">", 0)
+	rereads := func(id string, want int64) {
+		t.Helper()
+		for range 3 {
+			f.read("ann", id, 0)
+		}
+		p := f.stock.XPendingExt(f.ctx, &redis.XPendingExtArgs{Stream: seats, Group: "g", Start: entries[1].ID, End: "+", Count: 1}).Val()
+		if len(p) != 1 || p[0].RetryCount != want {
+			t.Fatalf("after three reads from %s the entry is %v, and not delivered %d times", id, p, want)
+		}
+	}
+	rereads("0", 4)
+	f.ack(entries[0])
+	rereads(entries[0].ID, 7)
+}
+
 func TestAFullFeedRefusesNoWriteAndItsLaggingGroupGetsAnError(t *testing.T) {
 	f := startFed(t, devcluster.Config{Nodes: 1, Ensembles: 64, ServeArgs: []string{"--memory-limit", "32MB"}}, "--max-memory 4MB")
 	if _, err := f.Admin(f.ctx, "feed", "add", "seats", "--prefix", "hall:", "--max-memory", "1TB"); err == nil || !strings.Contains(err.Error(), "can spare only") {

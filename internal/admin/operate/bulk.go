@@ -93,6 +93,7 @@ type ImportOptions struct {
 	Prefix       *string
 	Merge, Again bool
 	Others       bulk.OtherClaims
+	Max          uint32
 }
 
 // Import writes the keys of a file, whose size is zero if that is not known. Run again, it finishes an import that was interrupted.
@@ -121,7 +122,7 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 		o.say("That includes %s outside the prefix, since a pool comes with all its claims. A pool out there that exists here keeps its capacity.", count(show.Outside, "key"))
 	}
 	command.Job, command.Items, command.Merge, command.Again = show.Job, show, options.Merge, options.Again
-	command.Others = options.Others
+	command.Others, command.Max = options.Others, int64(options.Max)
 	command.Fits = func(same int) error {
 		return o.checkRoom(ctx, float64(show.Needs)*float64(show.Keys-same)/float64(max(show.Keys, 1)))
 	}
@@ -292,7 +293,8 @@ func (p printer) tally(prefix string, t bulk.Tally) {
 		n    int
 		what string
 	}{
-		{t.Strings - t.Guarded, "strings without a guard"}, {t.Guarded, "guarded strings"}, {t.Pools, "pools"},
+		{t.Strings - t.Guarded, "strings without a guard"}, {t.Guarded, "guarded strings"}, {t.Pools - t.MadePools, "pools"},
+		{t.MadePools, "pools that takes have made, which an export does not count"},
 		{t.Claims - t.ClaimsOutside - t.PoolsOutside, "claims"},
 		{t.ClaimsOutside, "claims OUTSIDE the prefix, which go with their pools"},
 		{t.PoolsOutside, "claims on pools OUTSIDE the prefix; those pools stay, and get the amounts back"},

@@ -1,12 +1,14 @@
 package bulk
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"iter"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/codec"
 )
@@ -67,8 +69,8 @@ func (c *Command) check() (same int, err error) {
 		return 0, err
 	}
 	found, err := c.compareAll(tally.Keys()+tally.Replies == 0)
-	if others := tally.Keys() - tally.ClaimsOutside - tally.MadePools - found.same; err == nil && others > 0 && !c.Merge {
-		err = c.refuseOtherKeys(others)
+	if err == nil && tally.comparable() > found.same && !c.Merge {
+		err = c.refuseOtherKeys()
 	}
 	if err == nil && c.run == 0 && c.Fits != nil {
 		if err = c.Fits(found.same); err != nil {
@@ -120,12 +122,40 @@ func (c *Command) compare(ensemble int, isEmpty bool, found *comparison) error {
 	return nil
 }
 
-// refuseOtherKeys names the prefix's claims that the file lacks. Another show's import may have brought them before they were refunded.
-func (c *Command) refuseOtherKeys(others int) error {
+// countOthers returns how many keys with the prefix an ensemble has at least, beside the file's, or zero if it has none.
+// Timers go on ending, so a count before a comparison may be too high, and one after it too low. It repeats both until either settles that.
+func (c *Command) countOthers(ensemble int) (int, error) {
+	const tries = 50
+	var found comparison
+	for try := range tries {
+		var tally Tally
+		if err := c.pages(Count, ensemble, func(a Answer) { tally.add(a.Found) }); err != nil {
+			return 0, err
+		}
+		keys := tally.comparable()
+		if try > 0 && keys > found.same {
+			return keys - found.same, nil
+		}
+		found = comparison{}
+		if err := c.compare(ensemble, keys == 0, &found); err != nil || keys <= found.same {
+			return 0, err
+		}
+	}
+	return 0, Refusal{fmt.Errorf("the keys of the prefix %q end too fast to tell whether all are the file's; try again once its holds have ended", c.Prefix)}
+}
+
+// refuseOtherKeys returns nil if there are none. It names the prefix's claims that the file lacks, since another show's import may
+// have brought them before they were refunded.
+func (c *Command) refuseOtherKeys() error {
+	var others atomic.Int64
 	each := make([][]string, c.Ensembles())
 	if err := c.Each("searched", func(ensemble int) error {
+		n, err := c.countOthers(ensemble)
+		if others.Add(int64(n)); n == 0 {
+			return err
+		}
 		lacked := map[string]bool{}
-		err := c.pages(ListClaims, ensemble, func(a Answer) {
+		err = c.pages(ListClaims, ensemble, func(a Answer) {
 			for _, key := range a.Claims {
 				lacked[string(key)] = true
 			}
@@ -138,11 +168,11 @@ func (c *Command) refuseOtherKeys(others int) error {
 		}
 		each[ensemble] = slices.Sorted(maps.Keys(lacked))
 		return err
-	}); err != nil {
+	}); err != nil || others.Load() == 0 {
 		return err
 	}
 	why := fmt.Sprintf("the prefix %q has other keys than the file's, %d in all; if it is the right prefix, --merge "+
-		"keeps them, but closes them to clients during the import", c.Prefix, others)
+		"keeps them, but closes them to clients during the import", c.Prefix, others.Load())
 	if claims := slices.Concat(each...); len(claims) > 0 {
 		why += fmt.Sprintf(".\nClaims are %d of them, such as %q. If they came with another show's import, "+
 			"first release those that have been refunded since, or their places stay taken", len(claims), claims[:min(len(claims), mostClaimsNamed)])
@@ -166,5 +196,25 @@ func (c *Command) write(ensemble int, late bool, done int) error {
 }
 
 func (c *Command) orderOf(verb Verb, ensemble int, b Batch) Order {
+	if c.Max > 0 && b.Strays {
+		b.Items = c.underMax(b)
+	}
 	return Order{Verb: verb, Ensemble: ensemble, From: b.From, Items: b.Items, Pools: b.Pools, Others: c.Others}
+}
+
+// underMax lets claims fill a pool outside the prefix up to Max, if the file gives it no capacity. An ensemble ignores that for a pool
+// which has been given one there.
+func (c *Command) underMax(b Batch) (items []byte) {
+	lasting := map[string]bool{}
+	for r := codec.NewReader(b.Pools); r.More(); {
+		lasting[string(ReadItem(&r).Key)] = true
+	}
+	for r := codec.NewReader(b.Items); r.More(); {
+		item := ReadItem(&r)
+		if pool := item.PoolKey(); !lasting[string(pool)] && !bytes.HasPrefix(pool, c.Prefix) {
+			item.Used = max(item.Used, c.Max)
+		}
+		items = item.Append(items)
+	}
+	return items
 }

@@ -110,6 +110,9 @@ type Tally struct {
 // Keys returns how many a delete would remove.
 func (t Tally) Keys() int { return t.Strings + t.Pools + t.Claims }
 
+// comparable returns how many of those an export would list with the prefix.
+func (t Tally) comparable() int { return t.Keys() - t.ClaimsOutside - t.MadePools }
+
 func (t *Tally) add(o Tally) {
 	t.Strings, t.Pools, t.Claims, t.Guarded = t.Strings+o.Strings, t.Pools+o.Pools, t.Claims+o.Claims, t.Guarded+o.Guarded
 	t.ClaimsOutside, t.PoolsOutside, t.Replies = t.ClaimsOutside+o.ClaimsOutside, t.PoolsOutside+o.PoolsOutside, t.Replies+o.Replies

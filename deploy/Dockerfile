@@ -17,6 +17,8 @@ FROM scratch
 COPY --from=build /tutti /tutti
 COPY --from=build --chown=65532:65532 /state /var/lib/tutti
 COPY --from=build --chown=65532:65532 /state /var/lib/tutti-state
+# "tutti import" keeps a copy of its file here. With --read-only, mount something in its place.
+COPY --from=build --chown=65532:65532 /state /tmp
 USER 65532:65532
 ENV TUTTI_DATA=/var/lib/tutti/data XDG_STATE_HOME=/var/lib/tutti-state
 VOLUME /var/lib/tutti /var/lib/tutti-state

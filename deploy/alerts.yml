@@ -1,5 +1,7 @@
 # Prometheus alert rules. They assume that every node is scraped, under job="tutti",
 # and any "tutti backup --follow" under job="tutti-backup".
+# A rate needs two samples. Where a scrape each minute leaves its range without them, irate takes the last two.
+# "and" then leaves out the nodes that have stopped since, unless the rule waits longer than irate remembers them.
 groups:
   - name: tutti
     rules:
@@ -30,7 +32,9 @@ groups:
           action: Run "tutti status". It says whether every ensemble serves.
 
       - alert: TuttiRequestsFailing
-        expr: sum(rate(tutti_errors_total{code=~"TIMEOUT|CLUSTERDOWN"}[1m])) > 1
+        expr: >
+          sum(rate(tutti_errors_total{code=~"TIMEOUT|CLUSTERDOWN"}[1m])
+          or irate(tutti_errors_total{code=~"TIMEOUT|CLUSTERDOWN"}[5m]) and tutti_errors_total) > 1
         for: 1m
         labels: {severity: page}
         annotations:
@@ -61,7 +65,9 @@ groups:
           action: Other nodes lead in its place. `tutti status` says why. It returns by itself.
 
       - alert: TuttiSlowWrites
-        expr: histogram_quantile(0.99, sum by (le) (rate(tutti_command_duration_seconds_bucket{kind="write"}[1m]))) > 0.05
+        expr: >
+          histogram_quantile(0.99, sum by (le) (rate(tutti_command_duration_seconds_bucket{kind="write"}[1m])
+          or irate(tutti_command_duration_seconds_bucket{kind="write"}[5m]))) > 0.05
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -85,7 +91,7 @@ groups:
           action: Healing is off, or has no spare node to use. Run "tutti status".
 
       - alert: TuttiElectionsRepeating
-        expr: sum(increase(tutti_elections_total[2m])) > 0
+        expr: sum(rate(tutti_elections_total[2m]) or irate(tutti_elections_total[5m])) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -109,7 +115,9 @@ groups:
           action: Half of the fleet must be in its reach, with clocks that agree. Run "tutti status", which names the nodes that are missing.
 
       - alert: TuttiUserAtItsLimit
-        expr: sum by (job, user, limit) (rate(tutti_user_refusals_total[2m])) > 0
+        expr: >
+          sum by (job, user, limit) (rate(tutti_user_refusals_total[2m])
+          or irate(tutti_user_refusals_total[5m]) and tutti_user_refusals_total) > 0
         for: 1m
         labels: {severity: warning}
         annotations:

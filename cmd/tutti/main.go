@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"syscall"
+	_ "time/tzdata" // The image has no time zones, and an unknown TZ is taken for UTC without an error.
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"

@@ -129,10 +129,14 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/tutti}
             - {name: runtime, mountPath: /run/tutti}
+            - {name: imports, mountPath: /tmp}
             - {name: credentials, mountPath: /etc/tutti, readOnly: true}
       volumes:
         - name: runtime
           emptyDir: {medium: Memory}
+        # "tutti import" keeps a copy of its file here, which must not take the node's memory.
+        - name: imports
+          emptyDir: {}
         - name: credentials
           projected:
             sources:

@@ -90,3 +90,24 @@ tests:
         exp_samples:
           - {labels: '{group="stopped", severity="warning"}', value: 1}
           - {labels: '{group="stopped", severity="page"}', value: 1}
+
+  # No sample falls on an evaluation, as in life. One scrape in five is missed.
+  - name: the rules about rates fire at a scrape each minute, and end with their cause
+    interval: 30s
+    input_series:
+      - {series: 'tutti_errors_total{code="TIMEOUT"}', values: &counter _ 0 _ 600 _ 1200 _ 1800 _ _ _ 3000 _ 3600 _ 4200 _ 4800 _ _ _ 6000 _ 6600 _ 7200 _ 7200 _ 7200}
+      - {series: 'tutti_errors_total{code="CLUSTERDOWN", instance="stopped"}', values: _x23 0 _ 600 stale}
+      - {series: 'tutti_command_duration_seconds_bucket{kind="write", le="0.1"}', values: _ 0 _ 0 _ 0 _ 0 _ _ _ 0 _ 0 _ 0 _ 0 _ _ _ 0 _ 0 _ 0 _ 0 _ 0}
+      - {series: 'tutti_command_duration_seconds_bucket{kind="write", le="+Inf"}', values: *counter}
+      - {series: tutti_elections_total, values: *counter}
+      - {series: 'tutti_user_refusals_total{user="shop", limit="writes"}', values: *counter}
+    promql_expr_test:
+      - expr: &rates count by (alertname) (ALERTS{alertstate="firing", alertname!="TuttiNoNodeAnswers"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="TuttiRequestsFailing"}', value: 1}
+          - {labels: '{alertname="TuttiSlowWrites"}', value: 1}
+          - {labels: '{alertname="TuttiElectionsRepeating"}', value: 1}
+          - {labels: '{alertname="TuttiUserAtItsLimit"}', value: 1}
+      - expr: *rates
+        eval_time: 14m

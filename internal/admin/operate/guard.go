@@ -21,6 +21,6 @@ func (o Operator) Guard(ctx context.Context, prefix string) error {
 	if err != nil {
 		return fmt.Errorf("stopped after guarding %s, and the same command does the rest: %w", count(int(guarded.Load()), "key"), err)
 	}
-	o.say("Guarded %s. Every key that starts with %q is now guarded.", count(int(guarded.Load()), "more key"), prefix)
+	o.say("Guarded %s. Every key that starts with %q is now guarded, apart from pools.", count(int(guarded.Load()), "more key"), prefix)
 	return nil
 }

@@ -3,6 +3,7 @@ package operate
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -163,7 +164,11 @@ func (p printer) outages(s *admin.Status) {
 		if outage.Reason == admin.NoTime {
 			heading = "Without the time of day"
 		}
-		p.say("\n%s: %s (%s)\n  %s\n  %s", heading, count(len(outage.Ensembles), "ensemble"), strings.Join(some, ", "), outage.Why, outage.Remedy)
+		affected := count(len(outage.Ensembles), "ensemble")
+		if len(outage.Ensembles) > 1 && slices.Contains(outage.Ensembles, quorum.Root) {
+			affected += ", counting the root"
+		}
+		p.say("\n%s: %s (%s)\n  %s\n  %s", heading, affected, strings.Join(some, ", "), outage.Why, outage.Remedy)
 	}
 	if more := len(s.Unavailable) - screenful; more > 0 {
 		p.say("\n%s more; `tutti status --json` lists them all.", count(more, "group"))

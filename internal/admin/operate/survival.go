@@ -47,7 +47,9 @@ func (p printer) survival(status *admin.Status) {
 	if s.Divided > 0 {
 		p.say("             Some peers of %s do not hear each other.", count(s.Divided, "ensemble"))
 	}
-	if s.Short > 0 {
+	if s.Short > 0 && status.Ensembles.Moving+status.Ensembles.Queued > 0 {
+		p.say("             Fewer than %s in %s, while moves are under way.", count(status.Peers, "peer"), count(s.Short, "ensemble"))
+	} else if s.Short > 0 {
 		p.say("             Fewer than %s in %s. Start more nodes: they are given peers as they join.", count(status.Peers, "peer"), count(s.Short, "ensemble"))
 	}
 }

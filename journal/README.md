@@ -56,6 +56,12 @@ An "independent" check, review or audit was made by a language model that had no
 | [k15-an-exact-fence](k15-an-exact-fence.md) | a fence without exceptions: built, timed and taken out again |
 | [f140-f142](f140-f142-what-the-zones-bounds-held-up.md), [f141](f141-a-restore-at-the-old-version.md) | what an independent test found in the fixes of zones and feeds |
 | [f150-f153](f150-f153-closes-on-a-guess.md) | what the fixes for phpredis and TLS's close broke at first |
+| [F64](f64-an-import-blames-keys-that-have-ended.md) | an import was refused for other keys that did not exist |
+| [F65](f65-a-raised-limit-keeps-a-show-out.md) | after a fan's limit had been raised, a deleted show could not be imported |
+| [F66](f66-import-in-the-image.md) | `tutti import` failed in the shipped image |
+| [F68](f68-the-manuals-consumer.md) | one binary value stopped the manual's Python consumer for good |
+| [F71](f71-reading-pending-entries-again.md) | reading pending entries again was not counted (partly open) |
+| [F85](f85-alerts-at-the-default-scrape.md) | a paging rule was blind at Prometheus's default scrape interval |
 
 | Release 0.5.0 | |
 |---|---|

@@ -48,11 +48,7 @@ func TestKnownF54(t *testing.T) { show(t) }
 func TestKnownF55(t *testing.T) { show(t) }
 func TestKnownF56(t *testing.T) { show(t) }
 func TestKnownF57(t *testing.T) { show(t) }
-func TestKnownF64(t *testing.T) { show(t) }
-func TestKnownF65(t *testing.T) { show(t) }
-func TestKnownF66(t *testing.T) { show(t) }
 func TestKnownF67(t *testing.T) { show(t) }
-func TestKnownF68(t *testing.T) { show(t) }
 func TestKnownF69(t *testing.T) { show(t) }
 func TestKnownF70(t *testing.T) { show(t) }
 func TestKnownF71(t *testing.T) { show(t) }
@@ -67,7 +63,6 @@ func TestKnownF79(t *testing.T) { show(t) }
 func TestKnownF80(t *testing.T) { show(t) }
 func TestKnownF82(t *testing.T) { show(t) }
 func TestKnownF84(t *testing.T) { show(t) }
-func TestKnownF85(t *testing.T) { show(t) }
 func TestKnownF86(t *testing.T) { show(t, "TUTTI_OLD="+devtest.Release(t, "0.3.0")) }
 func TestKnownF88(t *testing.T) { show(t) }
 func TestKnownF89(t *testing.T) { show(t) }

@@ -52,7 +52,8 @@ An "independent" check, review or audit was made by a language model that had no
 | [old-disks-prove-nothing](old-disks-prove-nothing.md) | one count of good disks for elections and commands; what it took to make the veto exact |
 | [f25](f25-an-old-disk-condemns-good-ones.md), [f26](f26-old-disks-elect.md), [f27](f27-recover-trusts-an-old-disk.md), [f28](f28-recover-on-an-old-view.md), [f29](f29-newcomers-oust-on-an-old-view.md) | a false veto, and old disks and views that were trusted |
 | [g11](g11-a-machine-resumed-with-its-memory.md) | a machine that is resumed with its memory, and how the simulator makes one |
-| [f30](f30-hung-disks-have-no-veto.md), [f31](f31-a-verdict-releases-a-sale.md) | two limits: neighbours whose disks hung, and a verdict that undoes a sale |
+| [f30](f30-hung-disks-have-no-veto.md), [f31](f31-a-verdict-releases-a-sale.md) | a limit, of neighbours whose disks hung; a trade-off, of a verdict that undoes a sale |
+| [f170](f170-originals-counted-as-old.md), [f171](f171-resumed-from-before-a-restart.md) | two holes in those fixes: originals that were put back, and a snapshot from before a restart |
 | [k15-an-exact-fence](k15-an-exact-fence.md) | a fence without exceptions: built, timed and taken out again |
 | [f140-f142](f140-f142-what-the-zones-bounds-held-up.md), [f141](f141-a-restore-at-the-old-version.md) | what an independent test found in the fixes of zones and feeds |
 | [f150-f153](f150-f153-closes-on-a-guess.md) | what the fixes for phpredis and TLS's close broke at first |

@@ -18,4 +18,4 @@
 **Tests.** `sim.TestAnOldDiskCondemnsNoGoodOne`, `sim.TestANodeIsNotBlamedForARunThatItDidNotKnowWasSeen`, `sim.TestANodeKeepsARunThatANeighbourHasNotYetNamed`, `sim.TestAFirstHeartbeatHasItsSendersEvidence` and `lineage.TestADiskIsOldOnlyByAPositionThatItHasNotReached`.
 The last replaces a test which required the false veto. Every simulated run now checks that no good disk is vetoed.
 
-**Cost.** See [the design](old-disks-prove-nothing.md). Runs of 0.5.0 have no order, so the old rule holds for a neighbour until it has named a run of this release.
+**Cost.** See [the design](old-disks-prove-nothing.md). Runs of 0.5.0 have no order, so the old rule holds for a neighbour until it has named a run of this release, or the node has restarted at cluster version 4.

@@ -10,6 +10,6 @@
 
 Doing without one peer of five, as `--resume-after` does, would have kept the usual case free of `--yes`. But two old disks are within the assumptions, and would then pass an old view.
 
-**Tests.** `admin.TestDisksThatMayBeOldAreNoWitnesses`. Three tests that gave up a dark machine after a power cut without `--yes` now need it, and two of them first require the refusal.
+**Tests.** `admin.TestDisksThatMayBeOldAreNoWitnesses`. Two tests that gave up a dark machine after a power cut without `--yes` now require the refusal first.
 
 **Cost.** After a power cut, `recover --lost` always wants `--yes`.

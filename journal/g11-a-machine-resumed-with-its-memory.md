@@ -9,7 +9,7 @@ The simulator makes such a snapshot by playing the same seed twice, and moving t
 
 **Cause.** A node ignored any position of its own run, and a proven peer ignored the veto.
 
-**Fix.** A node that is sent a later position of its run than it has told that neighbour saves the verdict, forgets its token and exits. So does one that a token has proven, if it lacks a later position than that proof. It restarts as an old disk.
+**Fix.** A node that is sent a later position of its run than it has told that neighbour saves the verdict, forgets its token and exits. So does one that lacks a later position than one of its proofs, whichever run that is of. It restarts as an old disk.
 It must exit, since its boot may already have used the epochs and seqs that it would choose next. Three races had to be closed as well.
 
 | Race | Rule |
@@ -22,8 +22,8 @@ It must exit, since its boot may already have used the epochs and seqs that it w
 Ignoring every write from a silent leader broke the script in which heartbeats queue for three seconds.
 
 **What remains.** If no peer that it now hears had saved a later position, the node has seen nothing but a pause, during which A and B failed. Ending every proof after a pause would close that only where the clock shows one, and a pause beside two dead nodes would then stop the ensemble.
-A hypervisor's generation id would tell, but we had no machine on which to test that. So the assumptions forbid such snapshots. A leader whose clock has gone back can also serve stale reads for the rest of its lease.
+A hypervisor's generation id would tell, but we had no machine on which to test that. So it stays a known issue. A leader whose clock has gone back can also serve stale reads for the rest of its lease.
 
-**Tests.** `sim.TestAMachineThatIsResumedWithItsMemoryLosesNoSale` has five kinds of snapshot, each with three kinds of delay. `sim.TestAResumedMachineCannotCountPastTheEvidence` and `sim.TestNoElectionTakesTheStateOfAResumedLeader` have the rest, and `sim.TestLimitAResumedMachineThatNobodyNoticesLosesASale` the limit. `fleet.TestANodeStopsIfItsMemoryHasGoneBackWithItsDisk` takes a real token back. No running process has been resumed outside the simulator.
+**Tests.** `sim.TestAMachineThatIsResumedWithItsMemoryLosesNoSale` has seven kinds of snapshot, each with three kinds of delay. `sim.TestAResumedMachineCannotCountPastTheEvidence` and `sim.TestNoElectionTakesTheStateOfAResumedLeader` have the rest, and `sim.TestKnownG11AResumedMachineThatNobodyNoticesLosesASale` what remains. `fleet.TestANodeStopsIfItsMemoryHasGoneBackWithItsDisk` takes a real token back. [An independent test](f171-resumed-from-before-a-restart.md) woke a frozen process in place of a snapshot.
 
-**Cost.** A follower looks its leader up once more for each write. The check of a token needs cluster version 4.
+**Cost.** A follower looks its leader up once more for each write. The check of proofs needs cluster version 4.

@@ -17,7 +17,7 @@ Once a veto can stop an ensemble, it must be exact. That took five changes, and 
 | Steps rise from run to run, and start from the system clock. | An old neighbour condemns a good disk. |
 | A node shows a run to a neighbour only once it has saved that it heard that neighbour. | A neighbour that heard it one way holds a run that it then forgets. |
 | It keeps every run from the one that a neighbour names to the one in which it last heard it. | A neighbour whose notes lag behind its disk holds a run that is then forgotten. Two of 8,000 seeds with many restarts found that. |
-| It shows no run until one of its peers is proven. | An operator who starts three snapshots by mistake cannot put the good disks back, since they lack those runs. |
+| It shows no run until one of its peers is proven, [nor while its disk is old](f170-originals-counted-as-old.md). | An operator who starts three snapshots by mistake cannot put the good disks back, since they lack those runs. |
 | Each peer saves the step at which it was last proven, and the verdict has the step that the disk lacks. | A peer that has been repaired counts as old until all of its node's are. |
 
 ## Wrong guesses

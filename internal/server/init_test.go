@@ -126,7 +126,15 @@ func TestInitThatDiesAfterItsCommitIsFinishedByTheFounders(t *testing.T) {
 
 	must(t, devcluster.StartAll(devtest.Context(t), nodes...))
 	wantError(t, tutti(t, initArgs(nodes[1].Addr)...), "already initialised")
-	must(t, tutti(t, "recover", "--lost", "slow", "--yes", "--addr", named(t, nodes[0].Addr)))
+	// It wants --yes only until the root has a leader, which shows that nothing has been written yet.
+	var err error
+	eventually(t, func() error {
+		if err = tutti(t, "recover", "--lost", "slow", "--addr", named(t, nodes[0].Addr)); err != nil && strings.Contains(err.Error(), "again with --yes") {
+			return err
+		}
+		return nil
+	})
+	must(t, err)
 	must(t, c.WaitServing(devtest.Context(t)))
 	for _, n := range nodes {
 		eventually(t, func() error { _, err := n.Views(t.Context()); return err })

@@ -1,10 +1,11 @@
 package server
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
@@ -105,8 +106,16 @@ func TestADeadNodeIsReplacedElsewhereWhileTheRootWaitsForIt(t *testing.T) {
 	devcluster.Kill(c.Nodes()[2:]...)
 	must(t, devcluster.StartAll(devtest.Context(t), restarted...))
 	elsewhere := spareAddrs(t)[0]
-	background(t, serveArgs("n4", newData(t), elsewhere, "--join", c.Node("n0").Addr)...)
-	time.Sleep(3 * time.Second)
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	defer log.Close()
+	backgroundTo(t, log, serveArgs("n4", newData(t), elsewhere, "--join", c.Node("n0").Addr)...)
+	eventually(t, func() error {
+		if said, _ := os.ReadFile(log.Name()); !strings.Contains(string(said), "see tutti recover --lost n4") {
+			return fmt.Errorf("the newcomer has not been told to wait: %s", said)
+		}
+		return nil
+	})
 	seed := named(t, c.Node("n0").Addr)
 	wantError(t, tutti(t, "recover", "--lost", "n4", "--addr", seed), "again with --yes")
 	must(t, tutti(t, "recover", "--lost", "n4", "--yes", "--addr", seed))

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -64,8 +65,12 @@ func wantExit(t *testing.T, status int, phrase string, args ...string) {
 
 // background runs the binary until the test ends or kill is called.
 func background(t *testing.T, args ...string) (kill func()) {
+	return backgroundTo(t, t.Output(), args...)
+}
+
+func backgroundTo(t *testing.T, log io.Writer, args ...string) (kill func()) {
 	cmd := exec.Command(devtest.Binary(t), args...)
-	cmd.Stderr = t.Output()
+	cmd.Stderr = log
 	must(t, cmd.Start())
 	kill = func() {
 		_ = cmd.Process.Kill()

@@ -43,7 +43,7 @@ func TestARequestWhoseHomeIsLostWaitsForAVerdict(t *testing.T) {
 }
 
 // The caller has its answer, and the marks are just those of a request that was cancelled before its decision.
-func TestLimitAVerdictReleasesARequestThatWasAcknowledged(t *testing.T) {
+func TestKnownF31AVerdictReleasesARequestThatWasAcknowledged(t *testing.T) {
 	t.Parallel()
 	var failure error
 	onStage(t, 6, 3, func(s *story, cast []*node) {
@@ -58,7 +58,7 @@ func TestLimitAVerdictReleasesARequestThatWasAcknowledged(t *testing.T) {
 			failure = errors.New("a slot that has lost nothing lacks an acknowledged write")
 		}
 	})
-	knownbug.Limit(t, failure)
+	knownbug.Expect(t, "F31", failure)
 }
 
 // The request has marked only one of the keys a and d when its home is lost.

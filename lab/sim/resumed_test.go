@@ -18,6 +18,8 @@ type resumption struct {
 	clockGoesBack bool
 	// wasStopped is set if the process was not running, so that only its token is in the snapshot.
 	wasStopped bool
+	// restartsLater is set if the node restarted after the snapshot, so that its neighbours name another run.
+	restartsLater bool
 }
 
 // withSnapshot runs a script, which may call resume once. The same random numbers make the same world, so
@@ -37,7 +39,8 @@ func withSnapshot(t *testing.T, trial int, r resumption, script func(s *story, c
 	retell(t, trial, withTokens(5), func(s *story) { twin = open(s)[r.peer] })
 	retell(t, trial, withTokens(5), func(s *story) {
 		cast, taken := open(s), s.now
-		if r.wasStopped {
+		if r.wasStopped || r.restartsLater {
+			cast[r.peer].crash()
 			cast[r.peer].boot()
 			s.crown(cast[0])
 		}
@@ -77,7 +80,8 @@ func (s *story) servesWithout(sale *request) bool {
 // A, B and C save a sale that D and E miss. Then one of those three goes back, and the other two are out of reach.
 func TestAMachineThatIsResumedWithItsMemoryLosesNoSale(t *testing.T) {
 	t.Parallel()
-	for _, r := range []resumption{{peer: 2}, {peer: 2, clockGoesBack: true}, {peer: 2, wasStopped: true}, {peer: 0}, {peer: 0, clockGoesBack: true}} {
+	for _, r := range []resumption{{peer: 2}, {peer: 2, clockGoesBack: true}, {peer: 2, wasStopped: true}, {peer: 2, restartsLater: true},
+		{peer: 2, restartsLater: true, clockGoesBack: true}, {peer: 0}, {peer: 0, clockGoesBack: true}} {
 		// In each way, the heartbeats that have the evidence come late.
 		for delay, late := range map[string]func(n *node) filter{
 			"no delay":              func(*node) filter { return kind() },
@@ -161,7 +165,7 @@ func TestAResumedMachineCannotCountPastTheEvidence(t *testing.T) {
 }
 
 // D and E heard nothing of C since the snapshot. For all three, that is just a pause of C during which A and B have failed.
-func TestLimitAResumedMachineThatNobodyNoticesLosesASale(t *testing.T) {
+func TestKnownG11AResumedMachineThatNobodyNoticesLosesASale(t *testing.T) {
 	t.Parallel()
 	var failure error
 	withSnapshot(t, 0, resumption{peer: 2}, func(s *story, cast []*node, resume func()) {
@@ -177,5 +181,5 @@ func TestLimitAResumedMachineThatNobodyNoticesLosesASale(t *testing.T) {
 			failure = errors.New("the ensemble serves, and the sold seat is free")
 		}
 	})
-	knownbug.Limit(t, failure)
+	knownbug.Expect(t, "G11", failure)
 }

@@ -368,6 +368,51 @@ func TestGoodDisksThatArePutBackAfterOldOnesLoseNothing(t *testing.T) {
 	})
 }
 
+// The other ensembles have only one or two of the three old disks, and serve with them.
+func TestGoodDisksThatArePutBackResumeThoughTheirCopiesHaveServedElsewhere(t *testing.T) {
+	t.Parallel()
+	p := calm(7, 1)
+	p.ensembles = 3
+	onStageWith(t, p, 5, func(s *story, cast []*node) {
+		s.move(1, cast[1:]...)
+		s.move(2, cast[3], cast[4], cast[0])
+		s.crown(cast[0])
+		good := s.takeMostBack(cast)
+		s.require(cast[0].peer(2).Proven() && cast[1].peer(1).Proven() && cast[2].peer(1).Proven(), "the story needs copies that serve")
+		s.call(s.leader(1), 1, set, 0)
+		s.pass(s.leases(4))
+		s.powerCut(cast[:3], cast...)
+		for i, d := range good {
+			cast[i].disk = d
+		}
+		bootAll(cast...)
+		s.awaitLeader()
+	})
+}
+
+// C's copy has not caught up in the other ensemble, and saves a sale. Its original is then put back.
+func TestAMajorityDoesNotTrustAnOriginalThatLacksWhatItsCopyHasServed(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, withMajority(), 5, func(s *story, cast []*node) {
+		c := cast[2]
+		takeBack := s.sellOnThree(cast, c)
+		c.crash()
+		original := c.disk
+		takeBack()
+		behind := s.drop(all(to(c), func(_ *packet, m *ensemble.Message) bool { return isOf(m, 1) }))
+		c.boot()
+		s.await("it is proven", func() bool { return c.peer(0).Proven() })
+		s.pass(s.leases(4))
+		takeBack = s.sellOnThree(cast, c)
+		s.powerCut(cast, cast...)
+		takeBack()
+		s.mend(behind)
+		c.disk = original
+		bootAll(cast[2:]...)
+		s.never(3*majorityLeases, "an old disk completes a majority", s.served)
+	})
+}
+
 // A move from C to N has ended, and only A and N know. Their disks go back to before that, and before a sale.
 func TestOldDisksDoNotPassAnEndedMoveOffAsUnfinished(t *testing.T) {
 	t.Parallel()

@@ -178,7 +178,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 	cfg.Logbook = cmp.Or(cfg.Logbook, new(Logbook))
 	now := cfg.Clock.Now()
 	c := &Core{cfg: cfg, peers: make([]atomic.Pointer[hosted], state.Cluster.Ensembles+1)}
-	c.lineage = newLineageKeeper(c, image.lineage)
+	c.lineage = newLineageKeeper(c, image)
 	c.pulse = newPulse(c, state.Cluster.Lease)
 	c.Cuts = newCuts(c)
 	c.Syncs.core, c.reporter.core, c.witness.core, c.clocks.core = c, c, c, c
@@ -231,7 +231,7 @@ func New(cfg Config, image *Image) (*Core, error) {
 			stillProven++
 		}
 	}
-	if c.lineage.byToken = stillProven > 0; c.lineage.byToken {
+	if stillProven > 0 {
 		cfg.Log.Info("the runtime directory shows that the disk is current", "peers_still_proven", stillProven)
 	}
 	c.hostFounder(state)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/lineage"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -21,8 +22,6 @@ type lineageKeeper struct {
 	saveAt mono.Time
 	// progress rises whenever the node saves a peer's record or new metadata. This is its value at the last save.
 	progress uint64
-	// byToken is set if the run began with proven peers.
-	byToken bool
 	// disproved is set once a neighbour has shown that the peers' proofs are worthless, and over once that is on the disk.
 	disproved bool
 	over      atomic.Bool
@@ -35,7 +34,9 @@ func (c *Core) Disproved() bool { return c.lineage.over.Load() }
 // Lineage returns what the node knows of its disk's past, for checkers to look at.
 func (c *Core) Lineage() *lineage.Book { return c.lineage.book }
 
-func newLineageKeeper(c *Core, disk lineage.Record) lineageKeeper {
+func newLineageKeeper(c *Core, image *Image) lineageKeeper {
+	disk := image.lineage
+	disk.Finalized = image.inUse >= compat.V4
 	return lineageKeeper{core: c, book: lineage.Open(disk, c.cfg.Boot, int64(c.cfg.Clock.Read().System/1e3)), saved: disk, notes: lineage.Notes{Record: disk}}
 }
 
@@ -44,7 +45,7 @@ func (k *lineageKeeper) hear(from quorum.NodeID, n lineage.Note, finding lineage
 	if k.book.Hear(from, n); finding == lineage.NothingNew {
 		return
 	}
-	if !k.disproved && (finding == lineage.OldMemory || k.tokenWasWrong(n.Seen)) {
+	if !k.disproved && (finding == lineage.OldMemory || k.hasVoidProof(n.Seen)) {
 		k.disproved = true
 		k.core.cfg.Token.Forget()
 		k.book.Condemn(max(n.Seen.Step, k.book.Step()))
@@ -54,10 +55,11 @@ func (k *lineageKeeper) hear(from quorum.NodeID, n lineage.Note, finding lineage
 	}
 }
 
-// tokenWasWrong reports whether a peer has kept its proof from before a position that the disk lacks.
-func (k *lineageKeeper) tokenWasWrong(lacked lineage.Position) bool {
+// hasVoidProof reports whether a peer has kept its proof from before a position that the disk lacks, in a token or in a
+// snapshot of this process.
+func (k *lineageKeeper) hasVoidProof(lacked lineage.Position) bool {
 	void := func(h *hosted) bool { return h.Proven() && h.ProvenAt != 0 && h.ProvenAt <= lacked.Step }
-	return k.byToken && lacked.Ordered() && slices.ContainsFunc(k.core.hosted, void)
+	return lacked.Ordered() && slices.ContainsFunc(k.core.hosted, void)
 }
 
 func (k *lineageKeeper) tick() {
@@ -73,13 +75,12 @@ func (k *lineageKeeper) tick() {
 		k.progress = progress
 		k.book.Advance()
 	}
-	if slices.ContainsFunc(c.hosted, (*hosted).Proven) {
-		k.book.Count()
-	}
 	if k.book.Old() && k.hasCaughtUp() {
 		c.cfg.Log.Info("this node has caught up, and its disk no longer counts as old")
 		k.book.CaughtUp()
 	}
+	// A majority that trusts its disks must notice the original that this copy has replaced, if that is put back.
+	k.book.Show(slices.ContainsFunc(c.hosted, (*hosted).Proven) && (!k.book.Old() || c.env.TrustsDisks))
 	if !k.book.Unsaved() {
 		return
 	}

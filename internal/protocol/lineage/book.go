@@ -17,7 +17,7 @@ type Book struct {
 // Open begins a run on a disk that holds the given record. Its steps start from the system clock's milliseconds, and so
 // usually above any that the disk has lost. If the clock is wrong, a peer may count as old although it has been proven since.
 func Open(disk Record, boot quorum.Boot, milliseconds int64) *Book {
-	own := Record{old: disk.old, Lacked: disk.Lacked, neighbours: map[quorum.NodeID]neighbour{}}
+	own := Record{old: disk.old, Lacked: disk.Lacked, Finalized: disk.Finalized, neighbours: map[quorum.NodeID]neighbour{}}
 	needed := map[quorum.Boot]bool{}
 	index := func(run quorum.Boot) int { return slices.Index(disk.runs, disk.end(run)) }
 	for id, n := range disk.neighbours {
@@ -92,11 +92,11 @@ func (b *Book) Advance() {
 	b.unsaved = true
 }
 
-// Count says that a peer is proven. Until then no neighbour learns of this run, since a disk that lacks it lacks no
-// write. So a disk that was replaced by an old copy is still a good one if it is put back before that has counted.
-func (b *Book) Count() {
-	b.unsaved = b.unsaved || !b.notes.counts
-	b.notes.counts = true
+// Show says whether neighbours are to learn how far this run gets. They need not while no peer is proven, nor while the disk
+// is old, since they then keep their evidence of the original. So that is still a good disk if it is put back.
+func (b *Book) Show(shows bool) {
+	b.unsaved = b.unsaved || shows != b.notes.shows
+	b.notes.shows = shows
 }
 
 // CaughtUp says that the disk again holds all that the node has ever reported, so that no earlier step is held against it.

@@ -71,7 +71,9 @@ type Record struct {
 	// old is set from a veto until the node has caught up.
 	old bool
 	// Lacked is the highest step that an old disk is known to have lost, or zero. Append leaves it out.
-	Lacked     uint64
+	Lacked uint64
+	// Finalized says that the disk has been at cluster version 4, and so is later than every run of release 0.5. Append leaves it out too.
+	Finalized  bool
 	neighbours map[quorum.NodeID]neighbour
 }
 
@@ -90,10 +92,10 @@ func (r Record) end(run quorum.Boot) Position {
 	return Position{}
 }
 
-// isOutdated reports whether what a neighbour has seen is no later than the last run that it has named.
+// isOutdated reports whether what a neighbour has seen is no later than the last run that it has named, or than this disk's release.
 func (r Record) isOutdated(from quorum.NodeID, seen Position) bool {
 	named := r.end(r.neighbours[from].named)
-	return seen.Boot == 0 || named.Ordered() && seen.Step <= named.Step
+	return seen.Boot == 0 || r.Finalized && !seen.Ordered() || named.Ordered() && seen.Step <= named.Step
 }
 
 // Lacks reports whether what a neighbour has seen shows the disk to be old.

@@ -14,7 +14,7 @@ func run(disk Record, boot quorum.Boot, seen Position) (Record, Note) {
 	book, voice := Open(disk, boot, 0), new(Voice)
 	heard := Note{Own: Position{7, uint64(boot)}, Seen: seen}
 	book.Hear(2, heard)
-	book.Count()
+	book.Show(true)
 	book.Advance()
 	notes := book.Take(nobody)
 	voice.Hear(notes, 2, heard)
@@ -49,6 +49,9 @@ func TestADiskThatCannotTellIsOld(t *testing.T) {
 	ofRelease05 := Record{runs: []Position{{1, 500}}, neighbours: map[quorum.NodeID]neighbour{2: {named: 1, heardIn: 1}}}
 	if after, _ := run(ofRelease05, 3, Position{2, 4}); !after.old {
 		t.Error("a run that counted from zero is taken for an earlier one")
+	}
+	if after, _ := run(Record{Finalized: true}, 3, Position{2, 4}); after.old {
+		t.Error("a former neighbour condemns a disk by a run from before the upgrade")
 	}
 }
 

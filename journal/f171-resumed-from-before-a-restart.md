@@ -1,0 +1,13 @@
+# F171: a machine that was resumed from before a restart went on
+
+**Who found it.** An independent test of [the fix for snapshots of memory](g11-a-machine-resumed-with-its-memory.md), with a frozen process as the snapshot.
+
+**How it showed.** The node had restarted after the snapshot. Once resumed, it logged that its disk was old and, at once, that it had caught up. It then helped to sell seven seats twice.
+
+**Cause.** Its neighbours named the later run. Evidence of another run ended only the proofs that a token had given, since we took a proof by a seal in the present run to be later than any lost run. That is false of a run that has itself been brought back.
+
+**Fix.** Any proof from before the position that the disk lacks is void, however the run began.
+
+**Test.** `sim.TestAMachineThatIsResumedWithItsMemoryLosesNoSale` now has snapshots from before a restart.
+
+**Cost.** If a system clock was wrong, late evidence against a disk that has been repaired can stop its node once, needlessly.

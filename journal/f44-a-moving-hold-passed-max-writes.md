@@ -28,14 +28,22 @@ No single request shows whether it is a payment or a link of a chain. What diffe
 
 The wrong guess was that one estimate could be both tight enough for moves and loose enough for payments. A refused payment is worse than a passed limit, so the two are now kept apart.
 
+A second independent test then found three more faults.
+
+| | What happened | Cure |
+|---|---|---|
+| F180 | During an upgrade, 15% of payments with timed receipts were refused, since the votes of 0.5.0 do not say that they confirm. | The old rule holds until cluster version 4. |
+| F181 | Two claims swapped a timer while one shrank, and the shrinking hid the new hold. | Holds are counted apart from all else. |
+| F182 | A release of four holds was refused for its one timed record, which was alone in its slot. | Votes count their holds, and the coordinator adds those up. |
+
 **Fix.**
 
-- A request that ends holds, and makes fewer in each slot, stays exempt. So does one that only deletes.
+- A request that ends holds, and makes fewer, stays exempt. So does one that only deletes.
 - One that confirms a hold and makes as many may borrow a write, and so may one that shrinks a claim. The debt falls at the whole limit's rate, which is the fastest that holds are admitted. It may rise by one for each hold that the node had, of any user, when nothing was owed.
 - Any other, such as a move, is an ordinary write. Refusing it leaves the fan her old hold.
 
-A vote's summary of its slot gains two bits. The coordinators of 0.5.0 join those summaries without looking, so they pass them on.
+A vote's summary of its slot has five more of its eight bits in use. The coordinators of 0.5.0 join those summaries without looking, so through them F182 remains.
 
-**Tests.** `sim.TestNoChainOfRequestsPassesTheLimitOfWritesForLong` and `sim.TestPaymentsWithTimedReceiptsKeepUpWithHoldsAtTheLimit`, with four planted bugs whose names begin with `quota-`.
+**Tests.** `sim.TestNoChainOfRequestsPassesTheLimitOfWritesForLong` and the four tests that follow it, with planted bugs whose names begin with `quota-`.
 
-**Cost, and what is left.** A payment that deletes its hold, sells under another key and leaves a timed receipt is the very shape of a move, and is now limited. A chain of confirms gets the limit once more at each node, and a generous burst (`sim.TestKnownF131AChainOfConfirmsBorrowsForWhatHoldsReserve`). One admitted request may still make many holds, each of which pays for an exempt request. An exact rule needs each hold to record whether the limit has admitted it.
+**Cost, and what is left.** A payment that deletes its one hold, sells under another key and leaves a timed receipt is the very shape of a move, and is now limited. A chain of confirms gets the limit once more at each node, and a generous burst (`sim.TestKnownF131AChainOfConfirmsBorrowsForWhatHoldsReserve`). One admitted request may still make many holds, each of which pays for an exempt request. An exact rule needs each hold to record whether the limit has admitted it.

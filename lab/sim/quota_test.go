@@ -327,6 +327,44 @@ func TestNoChainOfRequestsPassesTheLimitOfWritesForLong(t *testing.T) {
 	})
 }
 
+// Its one record with a timer is alone in its slot, so only the sum of all slots shows that it leaves fewer holds.
+func TestAReleaseThatLeavesATimedRecordIsNeverRefused(t *testing.T) {
+	t.Parallel()
+	withHolds(t, "", func(s *story, _ func() int) {
+		_, unrefused := s.chain(chainHolds/2, func(i int) string {
+			return fmt.Sprintf("IFEQ {a}%d held DEL {a}%[1]d IFEQ {a}%d held DEL {a}%[2]d SET {d}record%[1]d x PX 3600000", 2*i, 2*i+1)
+		})
+		s.require(unrefused == chainHolds/2, "a release is refused, after %d", unrefused)
+	})
+}
+
+// A leader of release 0.5 says that its slot ends a hold, but not that it confirms one. So any such request may be a payment.
+func TestEveryEndOfAHoldPassesItsLimitUntilAnUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, upgrading(calm(4, 1)), 3, func(s *story, _ []*node) {
+		s.sellAs("ann", quota.Limits{Writes: 1})
+		s.require(s.exchange("SET {a}0 held PX 3600000").outcome == kv.Done, "a hold is refused")
+		applied, _ := s.chain(chainHolds, func(i int) string {
+			return fmt.Sprintf("IFEQ {a}%d held DEL {a}%[1]d SET {a}%d held PX 3600000", i, i+1)
+		})
+		s.require(applied == chainHolds, "only %d requests have applied", applied)
+	})
+}
+
+func TestTwoClaimsThatSwapATimerAreLimited(t *testing.T) {
+	t.Parallel()
+	withHolds(t, "", func(s *story, allowed func() int) {
+		s.limit(quota.Limits{Writes: 100_000})
+		s.exchange("POOL.TAKE {a}pool2 {a}claim0 1000000 OF 2000000 PX 3600000")
+		s.exchange("POOL.TAKE {a}pool2 {a}claim1 1000000 OF 2000000")
+		s.limit(quota.Limits{Writes: chainLimit})
+		applied, _ := s.chain(20*chainHolds, func(i int) string {
+			return fmt.Sprintf("IFEQ {a}0 held SET {a}0 held PX 3600000 PERSIST {a}claim%d RESIZE {a}claim%d %d PEXPIRE {a}claim%[2]d 3600000", i%2, 1-i%2, 999_999-i)
+		})
+		s.require(applied > 0 && applied <= 2*chainHolds+allowed(), "%d requests have applied", applied)
+	})
+}
+
 // The holds are admitted by one leader, and all their payments are decided by another.
 func TestPaymentsWithTimedReceiptsKeepUpWithHoldsAtTheLimit(t *testing.T) {
 	t.Parallel()

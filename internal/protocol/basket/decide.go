@@ -7,6 +7,8 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/slot"
+
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // This file ends an attempt: it reads the positions, has the home decide, and has the parts applied.
@@ -67,9 +69,10 @@ func (c *Coordinator) decide(result Result) {
 	}
 	d := &c.decision
 	c.result, d.Result, d.Parts, d.Locked = result, result, c.usual.committed[:0], nil
-	d.Result.Found, d.Closes, d.Effect, d.Within = nil, false, 0, 0
+	d.Result.Found, d.Closes, d.Within = nil, false, 0
+	var effects table.Effects
 	for i := 0; i < len(c.parts) && result.Applied(); i++ {
-		d.Effect |= c.parts[i].vote.Effect
+		effects.Join(c.parts[i].vote.Effect)
 		if d.Closes = d.Closes || c.parts[i].vote.Closes; c.parts[i].vote.Locked {
 			d.Locked = append(d.Locked, c.parts[i].Number)
 		} else {
@@ -81,6 +84,7 @@ func (c *Coordinator) decide(result Result) {
 			d.Within = min(cmp.Or(d.Within, lasts), lasts)
 		}
 	}
+	d.Effect = effects.Sum()
 	// Few refusals are turned down if the period is several times as long as they take.
 	d.PeriodBits = max(d.PeriodBits, shortestPeriodBits, bits.Len64(uint64(4*(c.now-c.openedAt).Microseconds())))
 	switch {

@@ -3,6 +3,7 @@ package ensemble
 import (
 	"slices"
 
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/protocol/room"
@@ -104,11 +105,17 @@ func (u limiting) isWithinRate(tx *kv.Txn) bool {
 	if effect.WindsDown() || effect == 0 && onlyCancels(tx.Changes()) {
 		return true
 	}
+	if effect&table.EndsAHold != 0 && u.lead.peer.env.Gate.InUse() < compat.V4 {
+		return true // The leaders of release 0.5 do not say how their slots end holds.
+	}
 	// A payment that leaves a receipt with a timer looks like a link in an endless chain of confirms. Only their number tells them apart.
 	return effect&table.Settles != 0 && u.account.Borrow(table.LeastHoldUse)
 }
 
 func (u limiting) effectOf(tx *kv.Txn) table.Effect {
+	if tx.Decides() {
+		return tx.NotedEffect() // It covers the part that is applied here.
+	}
 	return tx.NotedEffect() | u.lead.peer.Keys.EffectOf(tx.Changes())
 }
 

@@ -45,6 +45,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [no-guess-at-claims](no-guess-at-claims.md), [f160](f160-an-import-deleted-sold-claims.md), [f161](f161-refunded-claims-came-back.md), [f163](f163-giving-up-deleted-a-live-pool.md), [f165](f165-a-rehearsal-counted-as-a-move.md) | why an import asks about other shows' claims, and what its guesses had broken |
 | [f162](f162-a-restore-during-a-replay.md), [f164](f164-advice-on-request-keys.md), [f167](f167-claims-that-had-not-stayed.md) | replays into an import that were undone, or applied nothing |
 | [f166](f166-odd-csv-files.md), [f168](f168-jobs-that-0-5-0-has-left.md), [f169](f169-an-empty-delete-was-forgotten.md) | odd CSV files, jobs of 0.5.0, and a delete that found no keys |
+| [f183](f183-a-pool-closed-as-a-prefix.md), [f184](f184-request-keys-chosen-twice.md), [f185](f185-pools-that-end-with-a-refund.md), [f186](f186-an-unnamed-claim-outside.md), [closed-slots-in-an-export](closed-slots-in-an-export.md) | what an import closed, advised or passed over wrongly |
 | [f58](f58-an-import-that-does-not-fit.md), [f59](f59-a-csv-import-changed-values.md), [f60](f60-a-return-on-every-value.md), [f61](f61-a-line-break-in-a-header.md), [f62](f62-three-bad-json-lines.md), [f63](f63-files-of-other-kinds.md) | files that an import misread or misjudged |
 | [f121](f121-status-across-a-broken-link.md), [f122](f122-an-old-throttle.md) | `status` when sides overlap; a throttle that outlasted its rebalance |
 | [F115](f115-an-ended-certificate-went-on-leading.md) | a node whose certificate had ended went on leading |

@@ -14,7 +14,7 @@ An export has every claim of its pools. If another show's claim is missing at th
 | Always write them. | Nothing is sold twice, but putting one show back undoes the refunds of all its neighbours. |
 | **Refuse, name the claim, and let the operator say `write` or `skip`.** | Chosen. It needs no history and stores nothing. |
 
-The question comes only if a claim is missing or differs. Every write asks it again, so a second run that lacks the flag stops and does not guess. `skip` never applies where it would surely free places: in a pool that has the prefix, or one that the import makes.
+The question comes only if a claim is missing or differs. Every write asks it again, so a second run that lacks the flag stops and does not guess. `skip` never applies where it would surely free places: in a pool that has the prefix, or one to which the import gives a capacity.
 
 ## Wrong guesses
 

@@ -245,10 +245,11 @@ func TestAnExportsImportStaysClosedForAReplayAndNoCommandIsDoneTwice(t *testing.
 	sale := " IFVER e1:{a}late 0 IFVER e1:{b}late 0 SET e1:{a}late ann SET e1:{b}late ann TAKE e1:{ga} e1:{ga}late 97"
 	s.expect("CAS.DO ann"+sale, "[1 ")
 	s.tutti("delete --prefix e1: --yes")
-	s.says("import "+s.file, "as they were at 20")
+	if out := s.tutti("import " + s.file); !strings.Contains(out, "as they were at 20") || !strings.Contains(out, "First ask EXISTS of each request key") || !strings.Contains(out, "Choose only once") {
+		t.Errorf("the import says %s", out)
+	}
 	s.expect("CAS.DO bob"+sale, "PREFIXCLOSED")
 	s.says("status", "put back: tutti open --prefix 'e1:'")
-	s.says("import "+s.file, "First ask EXISTS of each request key")
 
 	replay, err := client.Dial(s.ctx, client.Options{Addrs: s.Address(), Replay: true})
 	devtest.Must(t, err)
@@ -262,6 +263,9 @@ func TestAnExportsImportStaysClosedForAReplayAndNoCommandIsDoneTwice(t *testing.
 		"CAS.DO replay:refund IFEQ e1:{a}late ann SET e1:{a}late ann DEL order:{ga}1"} {
 		_, err := replay.Do(s.ctx, strings.Fields(request)...)
 		devtest.Must(t, err)
+	}
+	if out := s.tutti("import " + s.file); !strings.Contains(out, "keep the request keys that you chose") || strings.Contains(out, "First ask EXISTS") || strings.Contains(out, "as they were") {
+		t.Errorf("once the replay has begun, the import says %s", out)
 	}
 	s.says("open --prefix e1:", "is open to clients")
 	s.expect("CAS.DO bob"+sale, "[0 1]")
@@ -366,7 +370,8 @@ func TestAHalfImportedShowStaysClosedThroughALossOfData(t *testing.T) {
 				t.Errorf("the export of half a show ends with %v", err)
 			}
 			s.fails("open --prefix e1:", "has not finished")
-			s.bringIn(s.file)
+			s.bringIn("--other-claims write " + s.file) // The lost node may have had the shared pool.
+			s.expect("POOL.GET shared{s}", "[10 0 9")
 			s.says("delete --prefix e1:{row", "has 3,000 keys")
 		})
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
-// exportFormat is the version of the lines that Export writes, which docs/shows.md describes.
-const exportFormat = 1
+// exportFormat is the version of the lines that Export writes, which docs/shows.md describes. Only a file with ClosedSlots has the second.
+const exportFormat, formatWithClosedSlots = 1, 2
 
 // Line is one of an export. The first has the type "export" and the last "end", so that a file which was cut short can be told.
 // Text that is not UTF-8 is in the field whose name ends in _base64.
@@ -29,6 +29,8 @@ type Line struct {
 	Prefix       *string   `json:"prefix,omitzero"`
 	PrefixBase64 []byte    `json:"prefix_base64,omitzero"`
 	Keys         *int      `json:"keys,omitzero"`
+	// ClosedSlots lists those that the backup's cluster had not opened yet, and which may lack sales from before At.
+	ClosedSlots string `json:"closed_slots,omitzero"`
 
 	Key         *string `json:"key,omitzero"`
 	KeyBase64   []byte  `json:"key_base64,omitzero"`
@@ -61,6 +63,9 @@ func (b *Backup) Export(ctx context.Context, w io.Writer, prefix string, progres
 	lines.SetEscapeHTML(false)
 	first := Line{Type: "export", Format: exportFormat, Cluster: b.Cluster, At: b.Started.UTC()}
 	first.Prefix, first.PrefixBase64 = textOr([]byte(prefix))
+	if len(b.Closed) > 0 {
+		first.Format, first.ClosedSlots = formatWithClosedSlots, fmt.Sprint(b.Closed)
+	}
 	err = lines.Encode(first)
 	left := b.Total().Keys
 	for file := 0; file < len(b.Files) && err == nil; file++ {

@@ -108,12 +108,12 @@ func explainJSON(err error) error {
 }
 
 func (s *Show) begin(l *Line, expected *string) (err error) {
-	s.At, s.IsExport = l.At, true
+	s.At, s.ClosedSlots, s.IsExport = l.At, l.ClosedSlots, true
 	switch s.Prefix, err = either("prefix", l.Prefix, l.PrefixBase64); {
 	case l.Type != "export":
 		return errors.New(`the first line must have the type "export"`)
-	case l.Format != exportFormat:
-		return fmt.Errorf("the file has format %d, and this release reads format %d", l.Format, exportFormat)
+	case l.Format != exportFormat && l.Format != formatWithClosedSlots:
+		return fmt.Errorf("the file has format %d, and this release reads formats %d and %d", l.Format, exportFormat, formatWithClosedSlots)
 	case len(s.Prefix) > table.MaxKeyBytes:
 		return fmt.Errorf("a prefix may have at most %d bytes", table.MaxKeyBytes)
 	case err == nil && expected != nil && *expected != string(s.Prefix):

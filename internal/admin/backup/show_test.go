@@ -183,7 +183,7 @@ func TestABadLineOfAnExportGetsItsNumberAndCause(t *testing.T) {
 			t.Errorf("%.80s gives %q, not %q", line, got, want)
 		}
 	}
-	for file, want := range map[string]string{first + seat: "line 3: the file stops here", seat: "line 1: the first line must", strings.Replace(first, "1", "2", 1): "line 1: the file has format 2"} {
+	for file, want := range map[string]string{first + seat: "line 3: the file stops here", seat: "line 1: the first line must", strings.Replace(first, "1", "3", 1): "line 1: the file has format 3"} {
 		if got := described(t, file, nil); !strings.HasPrefix(got, want) {
 			t.Errorf("%q gives %q, not %q", file, got, want)
 		}

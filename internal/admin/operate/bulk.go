@@ -141,23 +141,38 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 	case bulk.Done:
 		o.say("Imported %s, with guards. The prefix %q is open to clients.", count(show.Keys, "key"), show.Prefix)
 	default:
-		w.howToReplay(show)
+		w.howToReplay(show, outcome == bulk.AwaitedReplayBefore)
 	}
 	return nil
 }
 
-// howToReplay leaves the choice of request keys to a look at each. No record says which saved replies a cluster has.
-func (w *walk) howToReplay(show *backup.Show) {
+// howToReplay leaves the choice of request keys to a look at each. No record says which saved replies a cluster has. That look is
+// right only once, since it cannot tell an old reply from one of the replay.
+func (w *walk) howToReplay(show *backup.Show, mayHaveBegun bool) {
 	instant := "their export"
 	if !show.At.IsZero() {
 		instant = backup.Stamp(show.At)
 	}
-	w.say(`Imported %s, as they were at %s. The prefix %q stays closed to clients, since later sales are missing.
+	imported := fmt.Sprintf("Imported %s, as they were at %s.", count(show.Keys, "key"), instant)
+	requestKeys := `First ask EXISTS of each request key. One that exists has its old reply, and would apply nothing, so give
+     those requests fresh request keys that have never been used. The others keep their own, so that a resend finds its reply.
+     Choose only once, and write the choice down. If any of this replay has been sent before, as before a loss of data, keep the
+     request keys that it had, unless the prefix has been deleted since. Under another key a request would apply twice.`
+	if mayHaveBegun {
+		imported = fmt.Sprintf("Imported %s from %s in an earlier run, so this one has written nothing. What has been replayed since is still there.", count(show.Keys, "key"), instant)
+		requestKeys = `If the replay has begun, keep the request keys that you chose for it. EXISTS now finds the replay's own replies too, and
+     under another key a request would apply twice. So would one whose KEEP has passed, so read the keys, and leave out what is there.
+     Only if nothing has been sent yet, ask EXISTS of each request key, use fresh ones for those that exist, and write that down.`
+	}
+	w.say(`%s The prefix %q stays closed to clients, since later sales are missing.
   1. Put back from your own records what was sold or refunded since then, through a gateway that you then stop:
        tutti gateway --replay --listen 127.0.0.1:6390
-     First ask EXISTS of each request key. One that exists has its old reply, and would apply nothing, so give
-     those requests fresh request keys that have never been used. The others keep their own, so that a resend finds its reply.
-  2. tutti open --prefix %s`, count(show.Keys, "key"), instant, show.Prefix, shellWord(string(show.Prefix)))
+     %s
+  2. tutti open --prefix %s`, imported, show.Prefix, requestKeys, shellWord(string(show.Prefix)))
+	if show.ClosedSlots != "" {
+		w.say(`Warning: the file's backup was taken before "tutti open" had followed a restore or a loss of data, so it may lack earlier sales too.
+In step 1, put back all that the file lacks in the slots %q, however long ago it was sold.`, show.ClosedSlots)
+	}
 }
 
 // checkRoom refuses keys that would fill a node, and so stop every other sale. It takes them to be spread evenly.

@@ -36,7 +36,7 @@ const mostPoolBytes = 256 << 10
 
 const mostClaimsNamed = 20
 
-// Import writes the Items, and returns how many of those with the prefix were there before this run. An export then stays closed.
+// Import writes the Items, and returns how many of those of the prefix and its pools were there before this run. An export then stays closed.
 // An import that has been done before writes nothing, and succeeds only if its keys are still there.
 func (c *Command) Import() (same int, _ Outcome, _ error) {
 	outcome, err := c.carryOut(func() (err error) {
@@ -144,8 +144,8 @@ func (c *Command) countOthers(ensemble int) (int, error) {
 	return 0, Refusal{fmt.Errorf("the keys of the prefix %q end too fast to tell whether all are the file's; try again once its holds have ended", c.Prefix)}
 }
 
-// refuseOtherKeys returns nil if there are none. It names the prefix's claims that the file lacks, since another show's import may
-// have brought them before they were refunded.
+// refuseOtherKeys returns nil if there are none. It names the claims of the prefix and of its pools that the file lacks, since
+// another show's import may have brought them before they were refunded.
 func (c *Command) refuseOtherKeys() error {
 	var others atomic.Int64
 	each := make([][]string, c.Ensembles())
@@ -171,13 +171,12 @@ func (c *Command) refuseOtherKeys() error {
 	}); err != nil || others.Load() == 0 {
 		return err
 	}
-	why := fmt.Sprintf("the prefix %q has other keys than the file's, %d in all; if it is the right prefix, --merge "+
-		"keeps them, but closes them to clients during the import", c.Prefix, others.Load())
+	why := fmt.Sprintf("the prefix %q has other keys than the file's, %d in all.\n", c.Prefix, others.Load())
 	if claims := slices.Concat(each...); len(claims) > 0 {
-		why += fmt.Sprintf(".\nClaims are %d of them, such as %q. If they came with another show's import, "+
-			"first release those that have been refunded since, or their places stay taken", len(claims), claims[:min(len(claims), mostClaimsNamed)])
+		why += fmt.Sprintf("Claims are %d of them, such as %q. If they came with another show's import, first release those that "+
+			"have been refunded since, or their places stay taken, and run this again.\n", len(claims), claims[:min(len(claims), mostClaimsNamed)])
 	}
-	return Refusal{errors.New(why)}
+	return Refusal{errors.New(why + "If it is the right prefix, and the other keys are to stay, --merge keeps them, but closes them to clients during the import")}
 }
 
 func (c *Command) write(ensemble int, late bool, done int) error {

@@ -15,7 +15,7 @@ import (
 type Item struct {
 	kv.Item
 	Line int
-	// MakesPool is set for a claim whose pool ends with its last claim. It only counts towards the file's digest.
+	// MakesPool is set for a claim whose pool ends with its last claim.
 	MakesPool bool
 }
 

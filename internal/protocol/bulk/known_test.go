@@ -44,3 +44,12 @@ func TestKnownF168MendingAJobAfterALossNeedsClusterVersion4(t *testing.T) {
 	}
 	knownbug.Expect(t, "F168", err)
 }
+
+// The pool is absent, as it also is once its last claim has been refunded. In that case skip is the right answer.
+func TestKnownF185AWrongSkipIsNotRefusedForAPoolThatTakesHadMade(t *testing.T) {
+	var failure error
+	if newCluster().moveWith(SkipOthers, false, "a:", file{claim("a:{p}1", 1, 3, 0), claim("b:{p}1", 2, 3, 0)}) == nil {
+		failure = errors.New("the other show's places are free")
+	}
+	knownbug.Expect(t, "F185", failure)
+}

@@ -23,7 +23,7 @@ const (
 	Ask OtherClaims = iota
 	// WriteOthers writes those that are missing.
 	WriteOthers
-	// SkipOthers leaves them as they are here. It never leaves one out of a pool that has the prefix, or that the import makes.
+	// SkipOthers leaves them as they are here. It never leaves one out of a pool that has the prefix, or that the import gives a capacity.
 	SkipOthers
 	// ignoreOthers is for the comparison that follows a repeat.
 	ignoreOthers
@@ -34,7 +34,7 @@ var (
 	errInDoubt     = errors.New("is another show's claim on a shared pool, and is missing here or differs.\n" +
 		"If all the shows that share the file's pools sell in this cluster, their claims here are right: give --other-claims skip.\n" +
 		"Otherwise, or if you are not sure, give --other-claims write, which keeps their places taken, and then release any that have been refunded")
-	errMayBeReleased = errors.New("is a claim that is missing from a pool which is here already, so it may have been released here.\n" +
+	errMayBeReleased = errors.New("is a claim that is missing here, but its pool is here or may have ended with its last claim, so it may have been released here.\n" +
 		"Give --other-claims write, which keeps its places taken, and then release any such claims that have been refunded")
 	errNoPoolToKeep = errors.New("is another show's claim on a pool that is absent here, so skipping it would free its places.\n" +
 		"Give --other-claims write or, if they are free, first make the pool with POOL.SET")
@@ -112,10 +112,10 @@ func (s *Step) putItem(tx kv.Raw, item *Item) error {
 	case err != nil:
 		return err
 	case needsAnswer && o.Verb == Compare: // A Write cannot tell its own pools from those that were here.
-		if _, wasHere := tx.AllKeys().Get(item.Pool); wasHere {
+		if _, wasHere := tx.AllKeys().Get(item.Pool); wasHere || item.MakesPool {
 			return errMayBeReleased
 		}
-	case inside && same:
+	case same && (inside || s.isInside(item.Pool)):
 		s.Same++
 	case inside && item.Timer == 0:
 		s.Missing++

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
@@ -56,6 +57,8 @@ const (
 	DoneBefore
 	// AwaitsReplay leaves it closed until Command.Open.
 	AwaitsReplay
+	// AwaitedReplayBefore is the same, but an earlier run had written all the keys, so the replay may have begun.
+	AwaitedReplayBefore
 )
 
 // A Command is one run of a job. Start makes it, and the caller then says what the job is.
@@ -84,6 +87,8 @@ type Command struct {
 	// untouched is set while this run has the prefix, and neither it nor an earlier one can have changed a key.
 	untouched bool
 	began     bool
+	// inTheWay is what any answer has given as that.
+	inTheWay atomic.Pointer[kv.Job]
 }
 
 // Start notes how the jobs stand, and must come before anything that can take long. By is a random number other than zero.
@@ -135,16 +140,22 @@ func (c *Command) Dismiss() error {
 	return err
 }
 
-// carryOut takes a job through its stages. Check may refuse a job that has changed nothing yet. It runs before the prefix is closed
+// carryOut takes a job through its stages. CheckKeys may refuse a job that has changed nothing yet. It runs before the prefix is closed
 // too, so that a mistaken command does not stop a sale.
-func (c *Command) carryOut(check func() error, work func(done []int) error) (Outcome, error) {
+func (c *Command) carryOut(checkKeys func() error, work func(done []int) error) (Outcome, error) {
+	check := func() error {
+		if other := c.inTheWay.Load(); other != nil {
+			return Refusal{fmt.Errorf("the prefix %q has a pool that is closed for the import of %q, which must be opened first", c.Prefix, other.Prefix)}
+		}
+		return checkKeys()
+	}
 	held, all, err := c.takeStock()
 	switch isSame := held != nil && held.Is(c.Job); {
 	case err != nil:
 	case isSame && held.Stage == kv.Finished:
 		return DoneBefore, nil
 	case isSame && isWhole(held, c.generation):
-		return AwaitsReplay, nil
+		return AwaitedReplayBefore, nil
 	case held != nil && !isOver(held) && (isSame || held.Stage != kv.ClosingPrefix):
 		err = obstacle(all[Home], c.Job)
 	default:
@@ -272,10 +283,11 @@ func (c *Command) takeStock() (held *kv.Closure, all []kv.Closures, _ error) {
 
 // obstacle returns why a job may not begin, given the home's closures. A delete takes over any job of its own prefix.
 func obstacle(home kv.Closures, job kv.Job) error {
-	other := home.Find(func(j kv.Job) bool { return j.Overlaps(string(job.Prefix)) })
+	at := slices.IndexFunc(home.List, func(c kv.Closure) bool { return c.Overlaps(string(job.Prefix)) })
 	switch held := closureOf(home, job.Prefix); {
 	case held != nil && (job.File == 0 || held.Is(job)):
-	case other != nil:
+	case at >= 0:
+		other := home.List[at]
 		return Refusal{fmt.Errorf("the prefix %q is closed for another %s, which must finish first; see `tutti status`", other.Prefix, other.Name())}
 	case len(home.List) >= MaxJobs:
 		return Refusal{fmt.Errorf("%d prefixes are closed, which is the most; see `tutti status`", MaxJobs)}
@@ -390,6 +402,7 @@ func (c *Command) order(o Order) (Answer, error) {
 func (c *Command) do(o Order) (Answer, error) {
 	o.By, o.Generation = c.by, c.generation
 	a, err := c.Do(o)
+	c.inTheWay.CompareAndSwap(nil, a.InTheWay)
 	switch atHome := o.Ensemble == Home; {
 	case err != nil:
 	case c.looked && a.Generation > c.generation, atHome && a.Generation != c.first.Generation:

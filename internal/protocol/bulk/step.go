@@ -52,7 +52,7 @@ const (
 	// Write imports some items, and Delete deletes one page of the keys.
 	Write
 	Delete
-	// ListClaims is a Count that also gives the keys of the claims with the prefix.
+	// ListClaims is a Count that also gives the keys of its claims.
 	ListClaims
 )
 
@@ -70,9 +70,12 @@ type Answer struct {
 	Outdated bool `json:",omitzero"`
 	// Conflict, unless it is empty, says which line of the file cannot be written. Then none of the Items is.
 	Conflict string `json:",omitzero"`
+	// InTheWay is for Look and Close. It is a job of another prefix that has closed a pool with this one, which only this ensemble knows.
+	InTheWay *kv.Job `json:",omitzero"`
 	// Next is the cursor of the next page, or zero after the last.
 	Next int `json:",omitzero"`
-	// Found is for Count. Same counts the Items with the prefix that were there already, and Missing those without a timer that were not.
+	// Found is for Count. Same counts the Items that were there already, if they or their pools have the prefix.
+	// Missing counts those with the prefix, and without a timer, that were not.
 	Found         Tally `json:",omitzero"`
 	Same, Missing int   `json:",omitzero"`
 	// Takes and Made are for Compare, which cannot tell what earlier batches would have taken, or which pools outside the prefix they
@@ -110,8 +113,8 @@ type Tally struct {
 // Keys returns how many a delete would remove.
 func (t Tally) Keys() int { return t.Strings + t.Pools + t.Claims }
 
-// comparable returns how many of those an export would list with the prefix.
-func (t Tally) comparable() int { return t.Keys() - t.ClaimsOutside - t.MadePools }
+// comparable returns how many of those an export would list.
+func (t Tally) comparable() int { return t.Keys() - t.MadePools }
 
 func (t *Tally) add(o Tally) {
 	t.Strings, t.Pools, t.Claims, t.Guarded = t.Strings+o.Strings, t.Pools+o.Pools, t.Claims+o.Claims, t.Guarded+o.Guarded
@@ -172,6 +175,13 @@ func (s *Step) Run(txn *kv.Txn) {
 		s.Outdated = !s.closeOrOpen(tx, held)
 	case Advance, Write, Delete:
 		s.Outdated = held == nil || held.Run != o.Run || !held.Is(o.Job) || !s.work(tx, held)
+	}
+	if o.Verb == Look || o.Verb == Close {
+		for _, c := range s.List {
+			if !bytes.Equal(c.Prefix, o.Prefix) && slices.ContainsFunc(c.Pools, s.isInside) {
+				s.InTheWay = &c.Job
+			}
+		}
 	}
 	if o.Verb != Look && o.Verb != Begin && o.Verb != Open {
 		s.Past = nil
@@ -326,7 +336,7 @@ func (s *Step) count(tx kv.Raw, held *kv.Closure) {
 		if _, shown := e.Shown(); !shown || tx.Basis().Now.Reaches(e.Expiry.Due()) {
 			return
 		}
-		if s.order.Verb == ListClaims && e.Form() == table.ClaimForm && s.isInside(e.Key) {
+		if s.order.Verb == ListClaims && e.Form() == table.ClaimForm {
 			s.Claims = append(s.Claims, bytes.Clone(e.Key))
 		}
 		switch claim := table.ReadClaim(e); {

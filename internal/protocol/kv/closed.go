@@ -21,6 +21,8 @@ type Job struct {
 	File uint64 `json:",string"`
 	// IsExport is set if the file is one, and so lacks later sales.
 	IsExport bool `json:",omitzero"`
+	// isOneKey is set if Find asks about a pool. Prefix is then its whole key.
+	isOneKey bool
 }
 
 // Is reports whether two jobs are the same.
@@ -30,7 +32,7 @@ func (j Job) Is(other Job) bool {
 
 // Overlaps reports whether some key can have both the job's prefix and another.
 func (j Job) Overlaps(prefix string) bool {
-	return strings.HasPrefix(prefix, string(j.Prefix)) || strings.HasPrefix(string(j.Prefix), prefix)
+	return !j.isOneKey && strings.HasPrefix(prefix, string(j.Prefix)) || strings.HasPrefix(string(j.Prefix), prefix)
 }
 
 // Name is "import" or "delete".
@@ -164,10 +166,10 @@ func (cs *Closures) Of(key []byte, isReplay bool) *Closure {
 	return nil
 }
 
-// Find returns the first job that is wanted, or nil. It asks about each of a job's Pools too, as if that were a prefix. The closures may be nil.
+// Find returns the first job that is wanted, or nil. It asks about each of a job's Pools too, as a job of that one key. The closures may be nil.
 func (cs *Closures) Find(wanted func(Job) bool) *Job {
 	for i := 0; cs != nil && i < len(cs.List); i++ {
-		if c := &cs.List[i]; wanted(c.Job) || slices.ContainsFunc(c.Pools, func(pool []byte) bool { return wanted(Job{Prefix: pool}) }) {
+		if c := &cs.List[i]; wanted(c.Job) || slices.ContainsFunc(c.Pools, func(pool []byte) bool { return wanted(Job{Prefix: pool, isOneKey: true}) }) {
 			return &c.Job
 		}
 	}

@@ -58,6 +58,8 @@ An "independent" check, review or audit was made by a language model that had no
 | [k15-an-exact-fence](k15-an-exact-fence.md) | a fence without exceptions: built, timed and taken out again |
 | [f140-f142](f140-f142-what-the-zones-bounds-held-up.md), [f141](f141-a-restore-at-the-old-version.md) | what an independent test found in the fixes of zones and feeds |
 | [f150-f153](f150-f153-closes-on-a-guess.md) | what the fixes for phpredis and TLS's close broke at first |
+| [f191](f191-a-close-after-a-sale.md) | a close in place of the reply to `CAS.SET` |
+| [f192](f192-connecting-during-a-stall.md) | phpredis connects to the Unix socket during a stall |
 | [F64](f64-an-import-blames-keys-that-have-ended.md) | an import was refused for other keys that did not exist |
 | [F65](f65-a-raised-limit-keeps-a-show-out.md) | after a fan's limit had been raised, a deleted show could not be imported |
 | [F66](f66-import-in-the-image.md) | `tutti import` failed in the shipped image |

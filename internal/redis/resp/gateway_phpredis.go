@@ -99,14 +99,16 @@ func (c *conn) stalled(now time.Time) time.Duration {
 			return min(stalled, age)
 		}
 	}
-	return min(stalled, now.Sub(c.profile.born), now.Sub(c.replies.lastSent()))
+	// A connection that has just been accepted may have waited in the listener's queue, so its own age says nothing.
+	return min(stalled, now.Sub(c.replies.lastSent()))
 }
 
 func (c *conn) awaiting(p *parsed, since time.Time) awaited {
 	a := awaited{since: since}
 	if spec := p.call.Spec; spec != nil && !c.signs.smallLetters {
-		a.repeatable = spec.Keys.First > 0 && !spec.Writes || spec.Name == "scan" || spec.NamesItself() || strings.HasPrefix(spec.Name, "cas.")
+		// CAS.SET and CAS.DEL save no reply, so a second copy would be refused because of the first.
 		a.blocks = spec.Name == "cas.wait"
+		a.repeatable = spec.Keys.First > 0 && !spec.Writes || spec.Name == "scan" || a.blocks || spec.NamesItself()
 	}
 	switch word := string(p.args[0]); {
 	case c.inMulti():

@@ -1,7 +1,11 @@
 package resp
 
 import (
+	"crypto/rand"
+	"errors"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +13,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/fair"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/redis/wire"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 // introduced opens the connection as a library that names itself.
@@ -63,7 +68,8 @@ func TestTheErrorOfASilentClientsExecFitsTheBufferOfPhpredis(t *testing.T) {
 func TestALateReplyBecomesACloseOnlyIfItsRequestIsAloneAndSafeToRepeat(t *testing.T) {
 	t.Parallel()
 	f := start(t, Config{Gateway: &fakeGateway{saw: func(*Forwarded) { time.Sleep(lateAfter) }}})
-	replies := map[string]string{"GET a": "closed", "CAS.DO {a}r SET a 1": "closed", "get a": "OK", "INCR a": "OK"}
+	replies := map[string]string{"GET a": "closed", "CAS.DO {a}r SET a 1": "closed", "CAS.GET a": "closed",
+		"get a": "OK", "INCR a": "OK", "CAS.SET a 0 1": "OK", "CAS.DEL a 1": "OK"}
 	callers := map[string]*testClient{}
 	for command := range replies {
 		callers[command] = f.dial()
@@ -72,4 +78,47 @@ func TestALateReplyBecomesACloseOnlyIfItsRequestIsAloneAndSafeToRepeat(t *testin
 	for command, want := range replies {
 		callers[command].expect(want)
 	}
+}
+
+// wokenGateway has just come out of a long stall.
+type wokenGateway struct{ fakeGateway }
+
+func (*wokenGateway) Stalled(time.Time) time.Duration { return 2 * lateAfter }
+
+func startWoken(t *testing.T) *fixture {
+	f := start(t, Config{Gateway: &wokenGateway{fakeGateway{saw: func(*Forwarded) {}}}})
+	time.Sleep(lateAfter) // No request is older than the server.
+	return f
+}
+
+func TestAUnixConnectionThatIsAcceptedAfterAStallMayHaveWaitedThroughIt(t *testing.T) {
+	t.Parallel()
+	f, path := startWoken(t), filepath.Join(os.TempDir(), "tutti-"+rand.Text()) // The path of t.TempDir is too long for a socket.
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go f.Serve(listener)
+	for command, want := range map[string]string{"CAS.DO {a}r SET a 1": "closed", "get a": "OK"} {
+		socket, err := net.Dial("unix", path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c := f.newClient(socket)
+		c.Write(encode(strings.Fields(command)...))
+		c.expect(want)
+	}
+}
+
+// It looks like a request that phpredis has sent again. After the close, that library waits out its timeout for the second reply.
+func TestKnownF20APipelineThatBeginsWithTwoCopiesIsClosedAfterAStall(t *testing.T) {
+	t.Parallel()
+	c := startWoken(t).dial()
+	c.Write(append(encode("CAS.GET", "a"), encode("CAS.GET", "a")...))
+	var failure error
+	if c.reply() == "closed" {
+		failure = errors.New("a fresh pipeline has lost its connection")
+	}
+	knownbug.Expect(t, "F20", failure)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/slot"
-
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 

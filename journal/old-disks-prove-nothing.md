@@ -31,7 +31,7 @@ Once a veto can stop an ensemble, it must be exact. That took five changes, and 
 The two steps are new stored forms, so they wait for cluster version 4. Until then the verdict is the node's, and a node of 0.5.0 may be condemned wrongly. So an election of all five ignores the veto until `upgrade finalize`, as a candidate of 0.5.0 would anyway. The commands heed it at once.
 
 Proofs are dated as soon as version 4 is in use, and a verdict that was saved before then binds no election. Without that, 15 of 8,000 seeds that finalize amid old disks stopped a node or an ensemble that had been repaired.
-With it, one of 12,000 still stops (`go test ./lab/sim -run TraceUpgrades -seed 9403`). Three of its five disks have gone back, and one of those was proven just before the upgrade was finalized. That is beyond the assumptions, and `recover --accept-data-loss` ends it.
+With it, one of 12,000 still stopped, and one of 4,000 after later changes. In both, most of an ensemble's disks had gone back, and one of those had been proven just before the upgrade was finalized, on a node that had not yet caught up. That is beyond the assumptions, and `recover --accept-data-loss` ends it.
 
 ## What it costs
 

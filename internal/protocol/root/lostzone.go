@@ -42,19 +42,41 @@ func GivenUpZone(s *meta.State) string {
 	return ""
 }
 
-// declaredLostZone returns a zone of --peers-in that has most of its nodes lost, or "". The others stand in for it at once.
-// Unlike a zone that is only down, it gives peers to any node that joins it.
-func declaredLostZone(s *meta.State) string {
-	quotas, lead := s.Cluster.PeersIn.Counts(), map[string]int{}
+// gone reports whether the root does without a node: it is lost, or has been down for so long that it is being healed.
+func (h *health) gone(n *meta.Node) bool {
+	return n.State == meta.Lost || n.State < meta.Lost && n.Down && (n.Displaced || h.verdict(n.ID) == healed)
+}
+
+// lostQuota returns a zone of --peers-in that the others stand in for, or "". That begins once most of its nodes are gone, if
+// any is lost. Lost nodes stop counting as they are emptied, so it lasts while a displaced one is gone and too few are left.
+// Unlike a zone that is only down, this one gives peers to any node that joins it.
+func (h *health) lostQuota(s *meta.State) string {
+	quotas, gone, left := s.Cluster.PeersIn.Counts(), map[string]int{}, map[string]int{}
 	for _, n := range s.Nodes() {
-		lead[n.Zone] += rank(n.State == meta.Lost) - rank(n.State < meta.Lost)
+		gone[n.Zone] += rank(h.gone(n))
+		left[n.Zone] += rank(!h.gone(n) && n.State != meta.Removed)
 	}
 	for _, n := range s.Nodes() {
-		if n.State == meta.Lost && quotas[n.Zone] > 0 && lead[n.Zone] > 0 {
+		begins, lasts := n.State == meta.Lost && gone[n.Zone] > left[n.Zone], n.Displaced && left[n.Zone] < quotas[n.Zone]
+		if quotas[n.Zone] > 0 && h.gone(n) && (begins || lasts) {
 			return n.Zone
 		}
 	}
 	return ""
+}
+
+// displaceLostQuota notes the nodes that other zones stand in for. It comes before a plan, whose bounds go by the records alone.
+func (r *Root) displaceLostQuota(d *draft) {
+	var displaced []meta.Record
+	lost := r.health.lostQuota(d.State)
+	for _, n := range d.Nodes() {
+		replaced := n.State == meta.Lost && named(d.State, n.Name).State < meta.Lost
+		if lost != "" && n.Zone == lost && r.health.gone(n) && !n.Displaced && !replaced {
+			n = clone(n)
+			n.Displaced, displaced = true, append(displaced, n)
+		}
+	}
+	d.put(displaced...)
 }
 
 // healZone gives up on the overdue nodes of the lost zone, and reports whether there were any.

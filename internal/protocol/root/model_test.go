@@ -1,7 +1,6 @@
 package root
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -40,10 +39,16 @@ type model struct {
 	moves     int
 	// stubborn leaders never hand over.
 	stubborn bool
+	// downSince has the nodes that are recorded as down, and fallen the names of those that have failed with most of their zone.
+	downSince map[quorum.NodeID]mono.Time
+	fallen    map[string]bool
+	// quotaLost is whether other zones may stand in for one of --peers-in.
+	quotaLost bool
 }
 
 func newModel(t rapid.TB, nodes, zones, peers, ensembles int) *model {
 	m := &model{t: t, rng: rand.New(rand.NewPCG(1, 2)), now: 1, zones: zones, dead: map[quorum.NodeID]bool{}, installed: map[meta.Lead]bool{}}
+	m.downSince, m.fallen = map[quorum.NodeID]mono.Time{}, map[string]bool{}
 	var founders []*meta.Node
 	for i := range nodes {
 		founders = append(founders, new(m.newNode(i)))
@@ -135,6 +140,7 @@ func (m *model) commit(records []meta.Record) {
 	if m.s, news = m.s.Merge(d); len(news) != len(records) {
 		m.t.Fatal("a decision has one key twice")
 	}
+	m.judgeZones()
 	for _, rec := range news {
 		switch rec := rec.(type) {
 		case *meta.Node:
@@ -198,13 +204,45 @@ func (m *model) fault(old, e *meta.Ensemble) string {
 	return unless(is.Old.Same(was.New) && reported, "a view finished without being installed")
 }
 
+// judgeZones works out whether a zone is lost, by the model's own clock and memory. It uses none of the root's rules or notes.
+func (m *model) judgeZones() {
+	type count struct{ all, failed, lost, overdue, fallen int }
+	zones, healAfter := map[string]count{}, m.s.Cluster.HealAfter
+	failed := func(n *meta.Node) bool { return n.State == meta.Lost || n.Down && n.State != meta.Removed }
+	for _, n := range m.s.Nodes() {
+		if !n.Down || n.State >= meta.Lost {
+			delete(m.downSince, n.ID)
+		} else if m.downSince[n.ID] == 0 {
+			m.downSince[n.ID] = m.now
+		}
+		z, since := zones[n.Zone], m.downSince[n.ID]
+		z.all += rank(n.State != meta.Removed)
+		z.failed += rank(failed(n))
+		z.lost += rank(n.State == meta.Lost)
+		z.overdue += rank(since != 0 && healAfter > 0 && m.now.Sub(since) >= healAfter)
+		z.fallen += rank(failed(n) && m.fallen[n.Name])
+		zones[n.Zone] = z
+	}
+	m.quotaLost = false
+	for _, n := range m.s.Nodes() {
+		z, quota := zones[n.Zone], m.s.Cluster.PeersIn.Counts()[n.Zone]
+		most := 2*z.failed > z.all
+		lost := 2*z.lost > z.all || most && z.failed > 1 && z.overdue > 0 || z.fallen > 0 && (most || z.all-z.failed < quota)
+		if m.quotaLost = m.quotaLost || lost && quota > 0; lost && failed(n) {
+			m.fallen[n.Name] = true
+		} else if n.State == meta.Active && len(m.downSince) == 0 {
+			delete(m.fallen, n.Name)
+		}
+	}
+}
+
 // crowds is the promise about zones, put in other terms than the root's own rule.
 func (m *model) crowds(old, next quorum.List) bool {
-	was, quotas, lost := m.byZone(old), m.s.Cluster.PeersIn.Counts(), cmp.Or(GivenUpZone(m.s), declaredLostZone(m.s))
+	was, quotas := m.byZone(old), m.s.Cluster.PeersIn.Counts()
 	spread := len(old) == m.s.Cluster.Peers && 2*slices.Max(slices.Collect(maps.Values(was))) <= len(old)
 	for zone, count := range m.byZone(next) {
 		hasMost := 2*count > len(next)
-		standsIn := quotas[lost] > 0 && (!hasMost || zone == m.s.Cluster.PeersIn.Majority())
+		standsIn := m.quotaLost && (!hasMost || zone == m.s.Cluster.PeersIn.Majority())
 		if quotas == nil && spread && hasMost || quotas != nil && count > max(was[zone], quotas[zone]) && !standsIn {
 			return true
 		}

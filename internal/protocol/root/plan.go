@@ -72,7 +72,7 @@ func fleet(s *meta.State, h *health) placement.Fleet {
 	rooms, givenUp := roomsOf(s), ""
 	if h != nil {
 		givenUp = GivenUpZone(s)
-		f.LostZone = cmp.Or(givenUp, declaredLostZone(s))
+		f.LostZone = cmp.Or(h.lostQuota(s), givenUp)
 	}
 	for _, n := range s.Nodes() {
 		role := placement.Open

@@ -195,6 +195,7 @@ func (r *Root) decideViews(d *draft, s *meta.State, hears func(quorum.NodeID) bo
 	r.endShunning(d.State)
 	if r.mustPlan || r.interrupted.lapsed(r.now) {
 		r.mustPlan, r.mustMove = false, true
+		r.displaceLostQuota(d)
 		r.plan(d)
 		clear(r.health.stalled)
 		r.noteForNextLeader(d)
@@ -238,10 +239,8 @@ func (r *Root) answer(err error) {
 // noteForNextLeader records in the nodes' records what this term is waiting for. The next one starts those waits again.
 func (r *Root) noteForNextLeader(d *draft) {
 	var changed []meta.Record
-	lost := declaredLostZone(d.State)
 	for _, n := range d.Nodes() {
 		noted := *n
-		noted.Displaced = n.Displaced || n.State == meta.Lost && lost != "" && n.Zone == lost && named(d.State, n.Name).State >= meta.Lost
 		noted.Shunned = r.health.shunned[n.ID] != 0
 		noted.Awaited = r.interrupted.missed.Has(n.ID)
 		if noted != *n {

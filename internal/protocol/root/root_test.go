@@ -511,11 +511,6 @@ func TestAnyHistoryEndsWell(t *testing.T) {
 		m.restartAll()
 		m.stubborn = false
 		m.run(lease)
-		// Rarely, a drain that was accepted comes to need another node in its zone, and can end in no other way.
-		m.run(40 * lease)
-		if slices.ContainsFunc(slices.Collect(m.s.Ensembles()), func(e *meta.Ensemble) bool { return len(m.stranded(e.View.Old)) > 0 }) {
-			m.join(nodes, nodes+m.zones)
-		}
 		m.settle()
 		m.must(Rebalance(0))
 		m.settle()

@@ -274,6 +274,65 @@ func TestOtherZonesStandInForOneThatIsDeclaredLost(t *testing.T) {
 	m.checkZoning()
 }
 
+// Each history is of the nodes of zone 0, in turn: l is declared lost, d is only down, and a pause lets healing run its course.
+func TestOtherZonesStandInForOneThatIsPartlyDeclaredLost(t *testing.T) {
+	for _, c := range []struct {
+		history        string
+		nodes, running int
+	}{
+		{"ld", 6, 4},
+		{"d l", 6, 4},
+		{"l l d", 9, 4},
+		{"lld", 9, 4},
+		{"ll", 9, 5},
+	} {
+		t.Run(c.history, func(t *testing.T) {
+			m := settledModel(t, c.nodes, 3, 400)
+			m.must(SetZoning(new(meta.Quotas("0=2,1=2,2=1")), nil))
+			m.must(SetHealAfter(5 * time.Second))
+			m.settle()
+			m.loss = 0.7 // So one lost node is emptied before another.
+			zone := m.inZone(0)
+			for _, event := range c.history + " " {
+				switch event {
+				case 'l':
+					m.lose(zone[0])
+				case 'd':
+					m.kill(zone[0])
+				default:
+					m.run(30 * time.Second)
+					m.settle()
+					continue
+				}
+				zone = zone[1:]
+			}
+			m.checkLists(c.running, 2)
+
+			m.restartAll()
+			for _, i := range m.inZone(0) {
+				if m.node(i).State >= meta.Lost {
+					m.join(i, i+1)
+				}
+			}
+			m.run(30 * time.Second)
+			m.settle()
+			m.checkLists(5, 2)
+			m.checkZoning()
+		})
+	}
+}
+
+func TestNoZoneStandsInForALostNodeBesideARestart(t *testing.T) {
+	m := settledModel(t, 6, 3, 40)
+	m.must(SetZoning(new(meta.Quotas("0=2,1=2,2=1")), nil))
+	m.must(SetHealAfter(time.Minute))
+	m.settle()
+	m.lose(0)
+	m.kill(3)
+	m.run(50 * time.Second)
+	m.checkZoning()
+}
+
 // Zones of any sizes lose nodes and get them back, and the model checks every step. In the end nothing may be stuck.
 func TestNoHistoryCrowdsAZone(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

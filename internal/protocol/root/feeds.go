@@ -42,6 +42,9 @@ func AddFeed(f meta.Feed) Command {
 		switch {
 		case at < 0 && len(list) == meta.MaxFeeds:
 			return nil, fmt.Errorf("there are %d feeds, which is the most; one feed may have several prefixes, and several groups of readers", meta.MaxFeeds)
+		case at < 0 && s.Cluster.Generation != 0 && s.Cluster.Restoring == 0 && s.Cluster.Version < compat.V4:
+			return nil, fmt.Errorf("this cluster was restored from a backup, and at cluster version %d a new feed could repeat ids "+
+				"that consumers have seen; run `tutti upgrade finalize` first", s.Cluster.Version)
 		case at < 0:
 			f.ID, f.Reused = (uint64(max(s.Revision, s.Cluster.Revision))+1)*meta.MaxFeeds, mayBeRemoved(s.Cluster, f.Name)
 			// A restored cluster cannot know which feeds its source had after the backup, so each counts as older than the restore.

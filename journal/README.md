@@ -56,6 +56,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [f30](f30-hung-disks-have-no-veto.md), [f31](f31-a-verdict-releases-a-sale.md) | a limit, of neighbours whose disks hung; a trade-off, of a verdict that undoes a sale |
 | [f170](f170-originals-counted-as-old.md), [f171](f171-resumed-from-before-a-restart.md) | two holes in those fixes: originals that were put back, and a snapshot from before a restart |
 | [k15-an-exact-fence](k15-an-exact-fence.md) | a fence without exceptions: built, timed and taken out again |
+| [f190](f190-a-zone-partly-declared-lost.md), [f193](f193-a-feed-added-after-a-restore.md) | a zone that was partly declared lost, and a feed that was added after a restore |
 | [f140-f142](f140-f142-what-the-zones-bounds-held-up.md), [f141](f141-a-restore-at-the-old-version.md) | what an independent test found in the fixes of zones and feeds |
 | [f150-f153](f150-f153-closes-on-a-guess.md) | what the fixes for phpredis and TLS's close broke at first |
 | [f191](f191-a-close-after-a-sale.md) | a close in place of the reply to `CAS.SET` |

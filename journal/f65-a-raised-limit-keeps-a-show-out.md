@@ -6,10 +6,8 @@
 
 **Cause.** The import judges a pool by the capacity with which the first take made it. Later limits are not stored.
 
-**Fix.** The refusal now asks for the present limit, as `--max 8`, which works as the `MAX` of a take does. The command puts it into each claim's existing field for how much of its pool may be used, so the nodes need no change.
+**The fix that was undone (F203).** In d6bd483b the refusal asked for the present limit, as `--max 8`. But nothing stored tells `MAX` from `OF`, so the flag lifted every shared pool that takes had made. An independent test gave it for a fan's limit, and a car park of 5 places then had 8 sold. A refusal is better than that.
 
-Letting an import pass the capacity of every pool that a take has made would need no flag. But nothing stored tells `MAX` from `OF`, so that would oversell a car park.
+**Other options.** Letting an import pass the capacity of every such pool oversells in the same way. A flag that names the pools' prefix should work, as should a pool that records how it was made. Neither has been tried.
 
-**Test.** `bulk.TestMaxLetsAShowBackUnderARaisedLimitAndLiftsNoCapacity`.
-
-**Cost.** The operator must give the limit. It covers every shared pool that takes have made, so it would also lift one that `OF` has made smaller than that.
+**Test.** `known.TestKnownF65` shows the refusal.

@@ -50,10 +50,7 @@ guarded, and its prefix opens at once.`,
 		}
 		return nil
 	})
-	// --max is off because only the operator knows that a limit has been raised; there is no gain to measure. Give it when the import
-	// asks. See journal/f65-a-raised-limit-keeps-a-show-out.md.
-	flags.Uint32Var(&options.Max, "max", 0, "the `limit` that takes now give as MAX, if it has been raised since the export; it lifts no capacity of POOL.SET")
-	onlyAsFlags(cmd, "prefix", "merge", "again", "other-claims", "max")
+	onlyAsFlags(cmd, "prefix", "merge", "again", "other-claims")
 	return operatorCommand(cmd, func(ctx context.Context, o operate.Operator, args []string) (err error) {
 		file := os.Stdin
 		if args[0] != "-" {

@@ -48,6 +48,7 @@ func TestKnownF54(t *testing.T) { show(t) }
 func TestKnownF55(t *testing.T) { show(t) }
 func TestKnownF56(t *testing.T) { show(t) }
 func TestKnownF57(t *testing.T) { show(t) }
+func TestKnownF65(t *testing.T) { show(t) }
 func TestKnownF67(t *testing.T) { show(t) }
 func TestKnownF69(t *testing.T) { show(t) }
 func TestKnownF70(t *testing.T) { show(t) }

@@ -93,7 +93,6 @@ type ImportOptions struct {
 	Prefix       *string
 	Merge, Again bool
 	Others       bulk.OtherClaims
-	Max          uint32
 }
 
 // Import writes the keys of a file, whose size is zero if that is not known. Run again, it finishes an import that was interrupted.
@@ -122,7 +121,7 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 		o.say("That includes %s outside the prefix, since a pool comes with all its claims. A pool out there that exists here keeps its capacity.", count(show.Outside, "key"))
 	}
 	command.Job, command.Items, command.Merge, command.Again = show.Job, show, options.Merge, options.Again
-	command.Others, command.Max = options.Others, int64(options.Max)
+	command.Others = options.Others
 	command.Fits = func(same int) error {
 		return o.checkRoom(ctx, float64(show.Needs)*float64(show.Keys-same)/float64(max(show.Keys, 1)))
 	}

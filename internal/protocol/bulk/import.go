@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -195,25 +194,5 @@ func (c *Command) write(ensemble int, late bool, done int) error {
 }
 
 func (c *Command) orderOf(verb Verb, ensemble int, b Batch) Order {
-	if c.Max > 0 && b.Strays {
-		b.Items = c.underMax(b)
-	}
 	return Order{Verb: verb, Ensemble: ensemble, From: b.From, Items: b.Items, Pools: b.Pools, Others: c.Others}
-}
-
-// underMax lets claims fill a pool outside the prefix up to Max, if the file gives it no capacity. An ensemble ignores that for a pool
-// which has been given one there.
-func (c *Command) underMax(b Batch) (items []byte) {
-	lasting := map[string]bool{}
-	for r := codec.NewReader(b.Pools); r.More(); {
-		lasting[string(ReadItem(&r).Key)] = true
-	}
-	for r := codec.NewReader(b.Items); r.More(); {
-		item := ReadItem(&r)
-		if pool := item.PoolKey(); !lasting[string(pool)] && !bytes.HasPrefix(pool, c.Prefix) {
-			item.Used = max(item.Used, c.Max)
-		}
-		items = item.Append(items)
-	}
-	return items
 }

@@ -30,7 +30,7 @@ const (
 )
 
 var (
-	errPoolIsShort = errors.New("is a claim, but its pool has too few left; if takes with a higher MAX have used it since, give that limit as --max")
+	errPoolIsShort = errors.New("is a claim, but its pool has too few left")
 	errInDoubt     = errors.New("is another show's claim on a shared pool, and is missing here or differs.\n" +
 		"If all the shows that share the file's pools sell in this cluster, their claims here are right: give --other-claims skip.\n" +
 		"Otherwise, or if you are not sure, give --other-claims write, which keeps their places taken, and then release any that have been refunded")

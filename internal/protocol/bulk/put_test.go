@@ -190,29 +190,6 @@ func TestAnImportGuardsAKeyThatLacksOnlyThat(t *testing.T) {
 	}
 }
 
-func TestMaxLetsAShowBackUnderARaisedLimitAndLiftsNoCapacity(t *testing.T) {
-	for _, tt := range []struct {
-		max                         int64
-		setHere, setInTheFile, fits bool
-	}{{max: 0}, {max: 7}, {max: 8, fits: true}, {max: 8, setHere: true}, {max: 8, setHere: true, setInTheFile: true}} {
-		c, show := newCluster(), file{claim("a:{p}1", 4, 6, 0)}
-		must(t, errors.Join(c.move("b:", file{claim("b:{p}1", 4, 6, 0)}), c.open("b:", false)))
-		if tt.setHere {
-			c.setParking(6)
-		}
-		if tt.setInTheFile {
-			show = append(show, parkOf(6))
-		}
-		err := c.with(kv.Job{Prefix: []byte("a:"), File: 1}, func(command *Command) error {
-			command.Items, command.Max = show, tt.max
-			return carryOut(command)
-		})
-		if (err == nil) != tt.fits || c.has("a:{p}1") != tt.fits || err != nil && !strings.Contains(err.Error(), "--max") {
-			t.Errorf("%+v: the import ends with %v", tt, err)
-		}
-	}
-}
-
 func TestAKeyThatEndsDuringTheCheckIsNotTakenForAnotherAndHidesNone(t *testing.T) {
 	for _, hasOther := range []bool{false, true} {
 		for at, ended := 1, true; ended; at++ {

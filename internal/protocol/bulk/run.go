@@ -69,8 +69,6 @@ type Command struct {
 	Items  File
 	Merge  bool
 	Others OtherClaims
-	// Max is as the MAX of a take, for the claims on shared pools that takes have made. No pool records the latest one.
-	Max int64
 	// Again insists on a job that has been done before.
 	Again bool
 	// Fits, unless nil, says why the cluster has no room for the Items, of which so many are there already.

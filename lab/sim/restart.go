@@ -110,7 +110,8 @@ func (n *node) forgetProofs() {
 func (n *node) stopAsDisproved() {
 	n.w.note(n, "disproved node stops")
 	n.crash()
-	if n.resumed {
+	// If a disk and its clock have both gone back, the run that it has lost looks later than this one, as after a resume.
+	if n.resumed || n.w.wildClocks && len(n.abandoned.synced) > 0 {
 		n.forgetProofs()
 	}
 	n.w.after(n.w.lease, n.boot)

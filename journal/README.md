@@ -54,6 +54,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [f25](f25-an-old-disk-condemns-good-ones.md), [f26](f26-old-disks-elect.md), [f27](f27-recover-trusts-an-old-disk.md), [f28](f28-recover-on-an-old-view.md), [f29](f29-newcomers-oust-on-an-old-view.md) | a false veto, and old disks and views that were trusted |
 | [g11](g11-a-machine-resumed-with-its-memory.md) | a machine that is resumed with its memory, and how the simulator makes one |
 | [f30](f30-hung-disks-have-no-veto.md), [f31](f31-a-verdict-releases-a-sale.md) | a limit, of neighbours whose disks hung; a trade-off, of a verdict that undoes a sale |
+| [f194](f194-two-seeds-that-fail.md) | two seeds of the simulator that still fail |
 | [f170](f170-originals-counted-as-old.md), [f171](f171-resumed-from-before-a-restart.md) | two holes in those fixes: originals that were put back, and a snapshot from before a restart |
 | [k15-an-exact-fence](k15-an-exact-fence.md) | a fence without exceptions: built, timed and taken out again |
 | [f190](f190-a-zone-partly-declared-lost.md), [f193](f193-a-feed-added-after-a-restore.md) | a zone that was partly declared lost, and a feed that was added after a restore |

@@ -6,12 +6,10 @@
 
 **Cause.** A run was shown to the neighbours once any one peer was proven. With six nodes, some ensemble has only two of the copies, and proves them at once. The neighbours then held that run against the originals. Our tests had five nodes.
 
-**Fix.** A disk that is known to be old shows no run until it has caught up, so its neighbours keep their evidence of the original. The original then passes, and any earlier copy does not.
+**The fix that was undone (F200).** In 5d725744 a disk that was known to be old showed no run until it had caught up, so its neighbours kept their evidence of the original, which then passed. We knew that the original lacks what its copy has saved, but guessed that only `--resume-with-majority` needs the veto there.
 
-The original does lack what its copy saved in the ensembles that served. Those had a majority of good disks, so no election needs the veto there, except with `--resume-with-majority`. With that setting the run is still shown, and the originals count as old, as the manual says.
+That was wrong. `recover --lost` and `--resume-after` also go on without a peer. A second independent test put the originals back as `status` advised, declared a dead node lost, and sold 6 of 6 seats twice. A stop is better than that, so every run that has a proven peer is shown again.
 
-A mark on such positions, by which the original would take a milder verdict, was worse. The neighbours would drop their evidence, and the same old copies would pass if they were restored again.
+**Other options.** A mark on such positions, by which the original would take a milder verdict, is worse. The neighbours would drop their evidence, and the same old copies would pass if they were restored again. A verdict for each ensemble should work, but has not been tried.
 
-**Tests.** `sim.TestGoodDisksThatArePutBackResumeThoughTheirCopiesHaveServedElsewhere` and `sim.TestAMajorityDoesNotTrustAnOriginalThatLacksWhatItsCopyHasServed`.
-
-**Cost.** Nobody notices a snapshot of memory that is both taken and restored while its disk counts as old.
+**Tests.** `sim.TestKnownF170OriginalsCountAsOldOnceTheirCopiesHaveServed` shows the stop. `sim.TestAnOriginalThatLacksWhatItsCopyHasServedCountsAsOld` shows F200, with the planted bug `veto-lost-with-the-copy`.

@@ -250,7 +250,7 @@ func explain(reason Reason, nodes []string, needed bool) (why, remedy string) {
 	case reason == DataLost:
 		return "the disks of " + who + " are lost, empty or old copies, so acknowledged writes may be on no surviving peer",
 			"If those disks still exist, as when nodes have started from snapshots or before their volumes were mounted, first stop all those nodes, and then start them on " +
-				"their original data directories: that loses nothing. If a node has run on a second directory, as beneath a mount point, the data may be in that one, " +
+				"their original data directories: that loses nothing, unless the copies have served meanwhile, so keep those too. If a node has run on a second directory, as beneath a mount point, the data may be in that one, " +
 				`and "When a node has started without its volume" in docs/operations.md says how to get at both. Otherwise make sure that each of those machines is off or wiped, ` +
 				"and not just out of reach, unless it answers from an old copy. Then, to go on from what survives: tutti recover --accept-data-loss"
 	}

@@ -368,25 +368,26 @@ func TestGoodDisksThatArePutBackAfterOldOnesLoseNothing(t *testing.T) {
 	})
 }
 
-// The other ensembles have only one or two of the three old disks, and serve with them.
-func TestGoodDisksThatArePutBackResumeThoughTheirCopiesHaveServedElsewhere(t *testing.T) {
+// Any election that goes on without a peer would otherwise miss the sale.
+func TestAnOriginalThatLacksWhatItsCopyHasServedCountsAsOld(t *testing.T) {
 	t.Parallel()
-	p := calm(7, 1)
-	p.ensembles = 3
-	onStageWith(t, p, 5, func(s *story, cast []*node) {
-		s.move(1, cast[1:]...)
-		s.move(2, cast[3], cast[4], cast[0])
-		s.crown(cast[0])
-		good := s.takeMostBack(cast)
-		s.require(cast[0].peer(2).Proven() && cast[1].peer(1).Proven() && cast[2].peer(1).Proven(), "the story needs copies that serve")
-		s.call(s.leader(1), 1, set, 0)
+	onStage(t, 5, 5, func(s *story, cast []*node) {
+		c := cast[2]
+		takeBack := s.sellOnThree(cast, c)
+		c.crash()
+		original := c.disk
+		takeBack()
+		s.drop(all(to(c), func(_ *packet, m *ensemble.Message) bool { return isOf(m, 1) }))
+		c.boot()
+		s.await("it is proven", func() bool { return c.peer(0).Proven() })
 		s.pass(s.leases(4))
-		s.powerCut(cast[:3], cast...)
-		for i, d := range good {
-			cast[i].disk = d
-		}
-		bootAll(cast...)
-		s.awaitLeader()
+		s.require(c.core.Status().OldDisk, "the story needs a copy that has not caught up")
+		takeBack = s.sellOnThree(cast, c)
+		c.crash()
+		takeBack()
+		c.disk = original
+		c.boot()
+		s.await("the original counts as old", func() bool { return c.core.Status().OldDisk })
 	})
 }
 

@@ -75,12 +75,13 @@ func (k *lineageKeeper) tick() {
 		k.progress = progress
 		k.book.Advance()
 	}
+	if slices.ContainsFunc(c.hosted, (*hosted).Proven) {
+		k.book.Count()
+	}
 	if k.book.Old() && k.hasCaughtUp() {
 		c.cfg.Log.Info("this node has caught up, and its disk no longer counts as old")
 		k.book.CaughtUp()
 	}
-	// A majority that trusts its disks must notice the original that this copy has replaced, if that is put back.
-	k.book.Show(slices.ContainsFunc(c.hosted, (*hosted).Proven) && (!k.book.Old() || c.env.TrustsDisks))
 	if !k.book.Unsaved() {
 		return
 	}

@@ -92,11 +92,11 @@ func (b *Book) Advance() {
 	b.unsaved = true
 }
 
-// Show says whether neighbours are to learn how far this run gets. They need not while no peer is proven, nor while the disk
-// is old, since they then keep their evidence of the original. So that is still a good disk if it is put back.
-func (b *Book) Show(shows bool) {
-	b.unsaved = b.unsaved || shows != b.notes.shows
-	b.notes.shows = shows
+// Count says that a peer is proven. Until then no neighbour learns of this run, since a disk that lacks it lacks no
+// write. So a disk that was replaced by an old copy is still a good one if it is put back before that has counted.
+func (b *Book) Count() {
+	b.unsaved = b.unsaved || !b.notes.counts
+	b.notes.counts = true
 }
 
 // CaughtUp says that the disk again holds all that the node has ever reported, so that no earlier step is held against it.

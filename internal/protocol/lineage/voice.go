@@ -5,9 +5,9 @@ import "github.com/brightgate/tutti/internal/protocol/quorum"
 // Notes is what heartbeats may say while a record is the newest on the disk. It never changes.
 type Notes struct {
 	Record
-	// run is the present one, or zero if the record is of an earlier one. shows is as in Book.Show.
+	// run is the present one, or zero if the record is of an earlier one. counts is set once a peer has been proven in it.
 	run    quorum.Boot
-	shows  bool
+	counts bool
 	heeded map[quorum.NodeID]Position
 }
 
@@ -44,7 +44,7 @@ func (v *Voice) Hear(disk Notes, from quorum.NodeID, n Note) Finding {
 		return OldDisk
 	}
 	// A neighbour is told of a run only once the disk is sure to remember that for it.
-	if disk.shows && disk.neighbours[from].heardIn == disk.run {
+	if disk.counts && disk.neighbours[from].heardIn == disk.run {
 		if v.told == nil {
 			v.told = map[quorum.NodeID]Note{}
 		}

@@ -12,6 +12,6 @@
 
 **Cost.** If a system clock was wrong, late evidence against a disk that has been repaired can stop its node once, needlessly.
 
-**A seed that failed.** Seed 211 of `TestWatchedMarkets` gave a node an old disk under a clock that had gone back. It proved a peer, then heard of a lost run with a higher step, stopped and dropped its token. The checker demanded that it start proven. But the node sees just what a resumed machine sees, which must not keep its proofs. So with wild clocks, and a disk that really has gone back, the checker now demands that it start unproven. The cost is one needless restart in that case.
+**A seed that failed.** Seed 211 of `TestWatchedMarkets` gave a node an old disk under a clock that had gone back. It proved a peer, then heard of a lost run with a higher step, stopped and dropped its token. The checker demanded that it start proven. But the node sees just what a resumed machine sees, which must not keep its proofs. So with wild clocks, and a proof whose step is no higher than that of a disk which the node has lost, the checker now demands that it start unproven. Our first form asked only whether a disk had ever gone back. An independent review showed that five seeds then missed the planted bug `resumed-by-any-veto`. The cost is one needless restart in that case.
 
 **Until an upgrade is finalized** proofs have no dates, and this bug remains (F204).

@@ -64,6 +64,8 @@ var restartBugs = []mutant{
 		[]edit{{"protocol/core", "return lacked.Ordered()", "return false && lacked.Ordered()"}}},
 	{"veto-lost-with-the-copy", "an original passes as good though it lacks what its copy has served",
 		[]edit{{"protocol/core", "k.book.Count()", "if !k.book.Old() { k.book.Count() }"}}},
+	{"resumed-by-any-veto", "an old disk stops its node although every proof is later than what it lacks",
+		[]edit{{"protocol/core", " && h.ProvenAt <= lacked.Step", ""}}},
 	{"resumed-run-counts-up", "a resumed machine passes the evidence by saving more",
 		[]edit{{"protocol/lineage", "n.Seen.Step > v.told[from].Own.Step", "n.Seen.Step > disk.own().Step"}}},
 	{"resumed-leader-seals", "a follower obeys a leader whose clock has gone back",

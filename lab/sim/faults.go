@@ -134,6 +134,7 @@ func (n *node) swapDisk(other disk, stale bool) bool {
 		return false
 	}
 	n.clock.saving.diskSwapped = true
+	n.lostStep = max(n.lostStep, n.w.lastStep(disk))
 	if stale {
 		n.abandoned = disk
 		n.forgetProofs()

@@ -34,6 +34,8 @@ type node struct {
 	pastBoot quorum.Boot
 	// abandoned is the disk as it was before it was last rolled back, if it has been.
 	abandoned disk
+	// lostStep is the highest step of any disk that has been taken from it.
+	lostStep uint64
 	// token is in the machine's memory, and is nil after a reboot.
 	token *core.Token
 	// No sync ends before stalledUntil.

@@ -109,9 +109,15 @@ func (n *node) forgetProofs() {
 // stopAsDisproved does what a node and its supervisor do.
 func (n *node) stopAsDisproved() {
 	n.w.note(n, "disproved node stops")
+	looksResumed := false
+	for i := range n.peers {
+		if p := n.peer(quorum.EnsembleID(i - 1)); p != nil && p.Proven() && p.ProvenAt != 0 && p.ProvenAt <= n.lostStep {
+			looksResumed = true
+		}
+	}
 	n.crash()
 	// If a disk and its clock have both gone back, the run that it has lost looks later than this one, as after a resume.
-	if n.resumed || n.w.wildClocks && len(n.abandoned.synced) > 0 {
+	if n.resumed || n.w.wildClocks && looksResumed {
 		n.forgetProofs()
 	}
 	n.w.after(n.w.lease, n.boot)
@@ -180,4 +186,11 @@ func (w *world) checkElection(leader *node, id quorum.EnsembleID, v quorum.View)
 		w.require(excused, "%v is elected in ensemble %d with neither a proven majority nor all of %d", leader, id, list)
 		w.note(leader, "elected without a missing peer", id)
 	}
+}
+
+// lastStep returns how far a disk has got.
+func (w *world) lastStep(d disk) uint64 {
+	image, err := load(slices.DeleteFunc(d.log(), func(r record) bool { return r.partition != 0 }))
+	w.require(err == nil, "a disk cannot be read: %v", err)
+	return lineage.Open(image.Lineage(), 1, 0).Step() - 1
 }

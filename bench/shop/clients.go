@@ -27,6 +27,9 @@ var dialers = map[string]func(ctx context.Context, c *cluster) (sender, error){
 	"rueidis": func(ctx context.Context, c *cluster) (sender, error) {
 		return dialRueidis(ctx, rueidis.ClientOption{InitAddress: []string{c.gateway}, Password: c.login.Password})
 	},
+	"rueidis-single": func(ctx context.Context, c *cluster) (sender, error) {
+		return dialRueidis(ctx, rueidis.ClientOption{InitAddress: []string{c.gateway}, Password: c.login.Password, ForceSingleClient: true})
+	},
 	"rueidis-pool": func(ctx context.Context, c *cluster) (sender, error) {
 		return dialRueidis(ctx, rueidis.ClientOption{InitAddress: []string{c.gateway}, Password: c.login.Password, DisableAutoPipelining: true, BlockingPoolSize: 512})
 	},

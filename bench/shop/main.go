@@ -23,7 +23,7 @@ import (
 type options struct {
 	tutti, devArgs, dir, relay string
 	clients, rates, layout     string
-	parts, feed                string
+	parts, feed, home          string
 	gateway, addr, trace       string
 	sellers, listen            string
 	even, sellOut              bool
@@ -55,6 +55,7 @@ func main() {
 	flag.Var(&o.loadCores, "load-cpus", "cores for the shop")
 	flag.BoolVar(&o.watch, "watch", true, "have a seat map follow the sale")
 	flag.StringVar(&o.feed, "feed", "", "have a feed record the sale's `seats or all` its keys, and one consumer read that")
+	flag.StringVar(&o.home, "home", "own", "give each request key its `own or pool` tag")
 	flag.BoolVar(&o.even, "even", false, "make all shows equally popular, so that no pool is hot")
 	flag.BoolVar(&o.sellOut, "sell-out", true, "have the hottest show sell out at about half time")
 	flag.BoolVar(&o.turnAway, "turn-away", false, "have a fan leave if her hold is not applied, as in an overload, and try every rate")
@@ -78,6 +79,8 @@ func main() {
 
 func (o *options) run(ctx context.Context) (err error) {
 	switch {
+	case o.home != "own" && o.home != "pool":
+		return errors.New("-home must be own or pool")
 	case o.gateway == "" && o.sellers+o.listen+o.addr != "":
 		return errors.New("-sellers, -listen and -addr need -gateway")
 	case o.gateway != "" && o.layout != "":
@@ -142,7 +145,7 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, a
 		return r, err
 	}
 	defer office.Close()
-	terms := Terms{Seed: rand.Uint64(), Rate: rate, Length: o.length, Even: o.even, SellOut: o.sellOut, TurnAway: o.turnAway}
+	terms := Terms{Seed: rand.Uint64(), Rate: rate, Length: o.length, Even: o.even, SellOut: o.sellOut, TurnAway: o.turnAway, AtPool: o.home == "pool"}
 	s := terms.newSale()
 	for show, capacity := range s.capacities {
 		if err := office.Do(ctx, office.B().Arbitrary("POOL.SET", s.pool(show), strconv.Itoa(capacity)).Build()).Error(); err != nil {

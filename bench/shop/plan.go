@@ -37,6 +37,7 @@ type plan struct {
 	name       string
 	orders     []order
 	capacities [shows]int
+	atPool     bool
 }
 
 // An order is what one fan will ask for, and later what came of that. Its times count from the start of the sale.
@@ -54,7 +55,7 @@ type order struct {
 // newPlan has orders arrive at random, whether or not earlier ones have been answered.
 func newPlan(t Terms) *plan {
 	random := rand.New(rand.NewPCG(t.Seed, 0))
-	p := &plan{name: fmt.Sprintf("s%08x", random.Uint32())}
+	p := &plan{name: fmt.Sprintf("s%08x", random.Uint32()), atPool: t.AtPool}
 	popularity := rand.NewZipf(random, 1.2, 1, shows-1)
 	var byShow [shows][]int
 	var given [shows][rowsPerShow]int
@@ -96,7 +97,15 @@ func newPlan(t Terms) *plan {
 
 func (p *plan) pool(show int) string    { return fmt.Sprintf("%s:pool:{%[1]s.%d}", p.name, show) }
 func (p *plan) limit(fan int) string    { return fmt.Sprintf("%s:limit:{%[1]s.f%d}", p.name, fan) }
-func (p *plan) holdKey(o *order) string { return p.name + ":hold:" + o.id }
+func (p *plan) holdKey(o *order) string { return p.requestKey("hold", o) }
+
+func (p *plan) requestKey(kind string, o *order) string {
+	if p.atPool {
+		return fmt.Sprintf("%s:%s:{%[1]s.%[3]d}:%s", p.name, kind, o.show, o.id)
+	}
+	return p.name + ":" + kind + ":" + o.id
+}
+
 func (p *plan) claims(o *order) []string {
 	return []string{p.pool(o.show) + ":" + o.id, p.limit(o.fan) + ":" + o.id}
 }
@@ -117,7 +126,7 @@ func (p *plan) holdCommand(o *order) []string {
 }
 
 func (p *plan) followUpCommand(o *order) []string {
-	words := []string{"CAS.DO", p.name + ":end:" + o.id}
+	words := []string{"CAS.DO", p.requestKey("end", o)}
 	for _, seat := range o.seats {
 		words = append(words, "IFEQ", seat, "hold:"+o.id)
 	}

@@ -32,6 +32,8 @@ type Terms struct {
 	Rate                    int
 	Length                  time.Duration
 	Even, SellOut, TurnAway bool
+	// AtPool gives each request key the tag of its show's pool.
+	AtPool bool
 }
 
 func (t Terms) newSale() *sale { return &sale{plan: newPlan(t), turnsAway: t.TurnAway} }

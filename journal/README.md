@@ -68,6 +68,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [F68](f68-the-manuals-consumer.md) | one binary value stopped the manual's Python consumer for good |
 | [F71](f71-reading-pending-entries-again.md) | reading pending entries again was not counted (partly open) |
 | [F85](f85-alerts-at-the-default-scrape.md) | a paging rule was blind at Prometheus's default scrape interval |
+| [F87 to F89](f87-losers-beside-busy-holders.md) | losers at a sold-out pool were not told while its holders paid, extended or shrank their claims |
 
 | Release 0.5.0 | |
 |---|---|

@@ -65,8 +65,6 @@ func TestKnownF80(t *testing.T) { show(t) }
 func TestKnownF82(t *testing.T) { show(t) }
 func TestKnownF84(t *testing.T) { show(t) }
 func TestKnownF86(t *testing.T) { show(t, "TUTTI_OLD="+devtest.Release(t, "0.3.0")) }
-func TestKnownF88(t *testing.T) { show(t) }
-func TestKnownF89(t *testing.T) { show(t) }
 
 func TestKnownF133(t *testing.T) { show(t) }
 func TestKnownK14(t *testing.T)  { show(t) }

@@ -63,7 +63,7 @@ var basketBugs = []mutant{
 	{"date-ends-under-a-mark", "a jump of the time of day ends a hold that an undecided request has found held",
 		[]edit{{"protocol/table", "now.Wall = min(now.Wall, tree.date-1)", ""}}},
 	{"command-mark-hides-its-intents-timer", "a pool goes by the timer that a marked claim used to have",
-		[]edit{{"protocol/kv", "count(soonest, sign, markedStake)", "count(m.Base, sign, markedStake)"}}},
+		[]edit{{"protocol/kv", "count(soonest(m), sign, markedStake)", "count(m.Base, sign, markedStake)"}}},
 	{"command-pool-ends-under-a-take", "the last claim of a pool is released while a take depends on that pool",
 		[]edit{{"protocol/kv", "lastAdvance) && p.taking > 0", "lastAdvance) && false"}}},
 	{"command-take-outlasts-its-pool", "a take across slots commits after the last claim of its pool is due",

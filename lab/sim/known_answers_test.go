@@ -167,38 +167,3 @@ func TestKnownK31AReleaseWaitsForTheOrdersAtASoldOutPool(t *testing.T) {
 	}
 	knownbug.Expect(t, "K31", failure)
 }
-
-// Each payment has marked its claim before the one before it ends. No hold ends, and none is released.
-func TestKnownF87ALastSecondPaymentKeepsLosersFromBeingToldWhileOthersPay(t *testing.T) {
-	t.Parallel()
-	const holds = 100
-	loseAfter := func(firstHold time.Duration) (failure error) {
-		onPatientStage(t, func(s *story) {
-			s.exchange(fmt.Sprint("POOL.SET {b}pool ", holds))
-			for i := 1; i < holds; i++ {
-				s.exchange(fmt.Sprintf("POOL.TAKE {b}pool {b}claim%d 1 PX 600000", i))
-			}
-			s.exchange(fmt.Sprint("POOL.TAKE {b}pool {b}claim0 1 PX ", firstHold.Milliseconds()))
-			c, finishLast := &caller{w: s.world, findsRoom: true}, func(int) {}
-			for i := range holds {
-				_, finish := s.coordinate(fmt.Sprintf("CAS.DO {a}pay%d PERSIST {b}claim%[1]d", i), upToTheDecision)
-				finishLast(2 * stepsInAll)
-				if finishLast = finish; i == holds/4 {
-					c.do(strings.Fields("CAS.DO {a}loser TAKE {b}pool {b}new 1"), gatewaysPatience, func(reply any, err error) {
-						s.require(err != nil || fmt.Sprint(reply) == "[0 1]", "the loser gets %v", reply)
-						failure = err
-					})
-				}
-				s.pass(30 * ms)
-			}
-			finishLast(2 * stepsInAll)
-			sums := s.ask(kv.Pass{}, "POOL.GET {b}pool")
-			s.require(c.underWay == 0 && sums == fmt.Sprintf("[%d 0 %[1]d]", holds), "the pool ends as %s", sums)
-		})
-		return failure
-	}
-	if err := loseAfter(10 * time.Minute); err != nil {
-		t.Fatalf("even if all pay early, the loser gets %v", err)
-	}
-	knownbug.Expect(t, "F87", loseAfter(500*ms))
-}

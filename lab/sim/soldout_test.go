@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/admin"
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
 // A show has sold out, and its seat map is watched. Every 4 ms one hold ends and another is released, and ten orders
@@ -132,4 +133,65 @@ func TestATakeGetsTheUnitOfAHoldThatWasDueWhenItsRequestCame(t *testing.T) {
 			s.pass(ms)
 		})
 	}
+}
+
+// All of a pool is held, and its holders' requests overlap without a gap. The first comes just before its hold would have ended.
+func TestLosersAreToldWhileHoldersKeepChangingTheirClaims(t *testing.T) {
+	t.Parallel()
+	const holds = 800
+	for _, change := range []string{"PERSIST {b}held#", "PEXPIRE {b}held# 600000", "RESIZE {b}held# 1"} {
+		p := calm(3, 3)
+		p.latency, p.syncTime = ms, 8*ms
+		tell(t, p, func(s *story) {
+			s.settle()
+			s.exchange(fmt.Sprint("POOL.SET {b}pool ", 2*holds))
+			for i := holds - 1; i >= 0; i-- {
+				lasts := 600_000
+				if i == 0 && !strings.HasPrefix(change, "RESIZE") {
+					lasts = 200
+				}
+				s.exchange(fmt.Sprintf("CAS.DO {b}hold%d SET {b}order%[1]d x TAKE {b}pool {b}held%[1]d 2 PX %d", i, lasts))
+			}
+			c := &caller{w: s.world, findsRoom: true, patience: 200 * ms}
+			for i := range holds {
+				fill := strings.NewReplacer("#", fmt.Sprint(i)).Replace
+				c.do(strings.Fields(fill("CAS.DO {a}change# SET {a}done# x IFEQ {b}order# x SET {b}order# y "+change)), gatewaysPatience, func(reply any, err error) {
+					s.require(err == nil && reply.([]any)[0] == int64(1), "%s gives %v, %v", fill(change), reply, err)
+				})
+				began := s.now
+				c.do(strings.Fields(fill("CAS.DO {a}r# TAKE {b}pool {b}new# 4")), gatewaysPatience, func(_ any, err error) {
+					s.require(err == nil && s.now-began < 24*p.syncTime, "beside %s, a taker gets %v after %v", change, err, s.now-began)
+				})
+				s.pass(2 * ms)
+			}
+			s.await("all are answered", func() bool { return c.underWay == 0 })
+		})
+	}
+}
+
+// Each payment has marked its claim before the one before it ends. No hold ends, and none is released.
+func TestALoserIsToldAfterALastSecondPayment(t *testing.T) {
+	t.Parallel()
+	const holds = 100
+	onPatientStage(t, func(s *story) {
+		s.exchange(fmt.Sprint("POOL.SET {b}pool ", holds))
+		for i := 1; i < holds; i++ {
+			s.exchange(fmt.Sprintf("POOL.TAKE {b}pool {b}claim%d 1 PX 600000", i))
+		}
+		s.exchange("POOL.TAKE {b}pool {b}claim0 1 PX 500")
+		c, finishLast := &caller{w: s.world, findsRoom: true}, func(int) {}
+		for i := range holds {
+			_, finish := s.coordinate(fmt.Sprintf("CAS.DO {a}pay%d PERSIST {b}claim%[1]d", i), upToTheDecision)
+			finishLast(2 * stepsInAll)
+			if finishLast = finish; i == holds/4 {
+				c.do(strings.Fields("CAS.DO {a}loser TAKE {b}pool {b}new 1"), gatewaysPatience, func(reply any, err error) {
+					s.require(fmt.Sprint(reply) == "[0 1]", "the loser gets %v, %v", reply, err)
+				})
+			}
+			s.pass(30 * ms)
+		}
+		finishLast(2 * stepsInAll)
+		sums := s.ask(kv.Pass{}, "POOL.GET {b}pool")
+		s.require(c.underWay == 0 && sums == fmt.Sprintf("[%d 0 %[1]d]", holds), "the pool ends as %s", sums)
+	})
 }

@@ -55,7 +55,17 @@ func inheritMarks(l *leadership) *markedKeys {
 }
 
 func newMarks(l *leadership) *markedKeys {
-	return &markedKeys{lead: l, queue: kv.Queue{Bytes: &l.peer.env.Budgets.queued}}
+	m := &markedKeys{lead: l}
+	m.queue = kv.Queue{Bytes: &l.peer.env.Budgets.queued, Parts: m.storedParts}
+	return m
+}
+
+func (m *markedKeys) storedParts(yield func(table.Entry) bool) {
+	for _, listed := range m.parts.entries[m.parts.gone:] {
+		if e, _ := m.lead.peer.Keys.Get(listed.name); e.Version == listed.seq && !yield(e) {
+			return
+		}
+	}
 }
 
 func (m *markedKeys) queueOrNil() *kv.Queue {

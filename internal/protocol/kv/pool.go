@@ -267,8 +267,9 @@ func (ps Pools) claimTimer(t table.Timer) table.Timer {
 
 // replace stores a change of a key that is or becomes a claim.
 func (ps Pools) replace(old, e table.Entry) {
-	if e.Expiry = ps.claimTimer(e.Expiry); e.Deletes() {
-		ps.basis.Queue.noteFree(ps.Txn, table.ReadClaim(old).Pool)
+	e.Expiry = ps.claimTimer(e.Expiry)
+	if was := table.ReadClaim(old); table.ReadClaim(e).Amount < was.Amount {
+		ps.basis.Queue.noteFree(ps.Txn, was.Pool)
 	}
 	if !ps.skipsSums {
 		relied := ps.mayStrand(old, e)
@@ -313,19 +314,47 @@ func (ps Pools) Recount(old, e table.Entry) {
 			return
 		}
 		m := table.ReadMark(e)
-		soonest := m.Base
-		if due := m.Due().Elapsed; due != neverDue {
-			soonest.Expiry = table.DueAt(due)
-		}
-		count(soonest, sign, markedStake)
+		count(soonest(m), sign, markedStake)
 		if m.ChangesValue() {
 			count(m.Base, sign, freeingStake)
 			count(m.Intent, sign, takingStake)
 		}
 	}
 	countAll(e, +1) // This comes first, so that a pool is not left without claims in between.
-	countAll(old, -1)
+	if countAll(old, -1); p.markedDue != 0 && p.markedDue <= ps.Present() && old.IsMark() && !e.IsMark() {
+		p.redate(old.Key)
+	}
 	p.save()
+}
+
+// soonest returns what a marked key held, with the first time at which it may end.
+func soonest(m table.Mark) table.Entry {
+	if due := m.Due().Elapsed; due != neverDue {
+		m.Base.Expiry = table.DueAt(due)
+	}
+	return m.Base
+}
+
+// redate works markedDue out afresh, when a key has been settled. That time outlives the claim that set it for as long as marks overlap,
+// and once it has passed, no taker can be refused. It stays as it is unless all the marked claims are found.
+func (p *pool) redate(settled []byte) {
+	if p.tx.basis.Queue == nil {
+		return
+	}
+	found, seen := pool{tx: p.tx}, map[string]bool{string(settled): true}
+	for part := range p.tx.basis.Queue.Parts {
+		for _, key := range table.KeysOfPart(part) {
+			if e := p.tx.loadUntimed(key); e.IsMark() && !seen[string(key)] {
+				seen[string(key)], e = true, soonest(table.ReadMark(e))
+				if c := table.ReadClaim(e); c.Amount != 0 && bytes.Equal(c.Pool, p.key) {
+					found.count(e, c.Amount, markedStake)
+				}
+			}
+		}
+	}
+	if found.marked == p.marked {
+		p.markedDue = found.markedDue
+	}
 }
 
 // pool is a pool's entry, being read and changed.

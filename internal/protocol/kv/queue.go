@@ -2,6 +2,7 @@ package kv
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -27,6 +28,8 @@ type Queue struct {
 	SyncTime time.Duration
 	// Departures counts the places that have ended.
 	Departures uint64
+	// Parts yields the entries of the ensemble's undecided parts. A new leader may not have found them all yet.
+	Parts iter.Seq[table.Entry]
 
 	places map[waiterID]*waiter
 	lines  map[string]*line

@@ -14,7 +14,7 @@ import (
 //
 //   - A taker goes by the time at which its request began, and an approximate read or a change that shows no sums by the horizon. So claims end only when
 //     the turn comes of a taker for whom they are due, or somebody else looks.
-//   - The leader puts off the requests that would delete one of the pool's claims, until no taker waits or claims have ended anyway.
+//   - The leader puts off the requests that would delete or shrink one of the pool's claims, until no taker waits or claims have ended anyway.
 //   - It puts off its sweeps too, for as long as takes keep finding too few, unless a subscriber is to hear of a key that is due.
 //
 // So it is the takers' progress that ends a round, however long a commit takes, and not a timer.
@@ -38,7 +38,7 @@ func (t Turn) Began(ago time.Duration) {
 	t.age = elapsed.Time((ago - ago/10).Microseconds())
 }
 
-// noteFree is told of each claim that a run deletes. A request that also takes may be in the line itself, and must not wait for that to end.
+// noteFree is told of each claim that a run deletes or shrinks. A request that also takes may be in the line itself, and must not wait for that to end.
 func (q *Queue) noteFree(tx *Txn, pool []byte) {
 	if l := q.lineAt(pool); l != nil && len(l.of(depleting)) > 0 && !q.isTaker(tx) {
 		tx.refills = true

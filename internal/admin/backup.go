@@ -44,7 +44,7 @@ type Leaders struct {
 	// Leaders has an index into Nodes for each ensemble. It is empty until they exist.
 	Leaders []int `json:"leaders"`
 	// Closed has the slots that wait for `tutti open`.
-	Closed backup.Slots `json:"closed_slots,omitempty"`
+	Closed slot.Runs `json:"closed_slots,omitempty"`
 	// Time is the fleet's time of day, or zero if the node does not know it.
 	Time table.Wall `json:"time,omitzero"`
 }

@@ -356,8 +356,10 @@ func TestAHalfImportedShowStaysClosedThroughALossOfData(t *testing.T) {
 			s := startStagedOn(t, devcluster.Config{Nodes: 3, Peers: 1, Ensembles: 8})
 			s.tutti("delete --prefix e1: --yes")
 			s.interrupt(true, bulk.Write)
-			home := dialWith(t, client.Options{Addrs: s.Address()}).Leader("") // The empty key is in slot 0.
+			routes := dialWith(t, client.Options{Addrs: s.Address()})
+			home := routes.Leader("") // The empty key is in slot 0.
 			lost := s.Nodes()[slices.IndexFunc(s.Nodes(), func(n *devcluster.Node) bool { return (n.Addr == home) == losesHome })]
+			lostSharedPool := routes.Leader("shared{s}") == lost.Addr
 			lost.Kill()
 			s.tutti("recover --lost " + lost.Name + " --yes")
 			s.says("recover --accept-data-loss --yes", `The prefix "e1:" stays closed`)
@@ -370,7 +372,12 @@ func TestAHalfImportedShowStaysClosedThroughALossOfData(t *testing.T) {
 				t.Errorf("the export of half a show ends with %v", err)
 			}
 			s.fails("open --prefix e1:", "has not finished")
-			s.bringIn("--other-claims write " + s.file) // The lost node may have had the shared pool.
+			arguments := s.file
+			if lostSharedPool {
+				s.fails("import "+arguments, "is another show's claim")
+				arguments = "--other-claims write " + arguments
+			}
+			s.bringIn(arguments)
 			s.expect("POOL.GET shared{s}", "[10 0 9")
 			s.says("delete --prefix e1:{row", "has 3,000 keys")
 		})

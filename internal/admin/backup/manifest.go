@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/durable"
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -47,7 +48,7 @@ type Manifest struct {
 	Started  time.Time `json:"started"`
 	Finished time.Time `json:"finished"`
 	// Closed has the slots that were waiting for `tutti open` when the backup began. They may lack writes from long before Started.
-	Closed Slots `json:"closed_slots,omitempty"`
+	Closed slot.Runs `json:"closed_slots,omitempty"`
 	// Files has one for each ensemble that had keys or feeds.
 	Files []File `json:"files"`
 	// SHA256 covers the rest of the manifest.

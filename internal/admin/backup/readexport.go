@@ -108,7 +108,7 @@ func explainJSON(err error) error {
 }
 
 func (s *Show) begin(l *Line, expected *string) (err error) {
-	s.At, s.ClosedSlots, s.IsExport = l.At, l.ClosedSlots, true
+	s.Cluster, s.At, s.ClosedSlots, s.IsExport = l.Cluster, l.At, l.ClosedSlots, true
 	switch s.Prefix, err = either("prefix", l.Prefix, l.PrefixBase64); {
 	case l.Type != "export":
 		return errors.New(`the first line must have the type "export"`)

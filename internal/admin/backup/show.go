@@ -38,8 +38,8 @@ type Show struct {
 	Needs int64
 	// At says when it was exported, if the file does.
 	At time.Time
-	// ClosedSlots is as in Line.
-	ClosedSlots string
+	// These are as in Line.
+	Cluster, ClosedSlots string
 	// Skipped counts the lines above a CSV file's header.
 	Skipped int
 

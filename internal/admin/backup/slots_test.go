@@ -1,10 +1,14 @@
 package backup
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/brightgate/tutti/internal/base/slot"
+)
 
 // Releases before 0.5.0 would take a guard for part of a version, and refuse a format above three.
 func TestEveryBackupHasAFormatThatEarlierReleasesRefuse(t *testing.T) {
-	for _, closed := range []Slots{nil, {{0, 9}}} {
+	for _, closed := range []slot.Runs{nil, {{0, 9}}} {
 		dir := t.TempDir()
 		f, err := claim(dir)
 		if err != nil {

@@ -121,7 +121,7 @@ func (o Operator) Import(ctx context.Context, file io.Reader, size int64, option
 		o.say("That includes %s outside the prefix, since a pool comes with all its claims. A pool out there that exists here keeps its capacity.", count(show.Outside, "key"))
 	}
 	command.Job, command.Items, command.Merge, command.Again = show.Job, show, options.Merge, options.Again
-	command.Others = options.Others
+	command.Others, command.FromHere = options.Others, show.Cluster == w.cluster.Cluster.String()
 	command.Fits = func(same int) error {
 		return o.checkRoom(ctx, float64(show.Needs)*float64(show.Keys-same)/float64(max(show.Keys, 1)))
 	}

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/internal/admin/backup"
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 )
 
@@ -83,7 +83,7 @@ func (o Operator) AcceptLoss(ctx context.Context, opt LossOptions) error {
 }
 
 func (p printer) atRisk(s *admin.Status, ids []quorum.EnsembleID) {
-	var lost backup.Slots
+	var lost slot.Runs
 	ensembles := 0
 	for _, e := range s.Details {
 		if e.ID != quorum.Root && slices.Contains(ids, e.ID) {

@@ -28,6 +28,8 @@ type cluster struct {
 	generation uint32
 	restarted  [ensembles]bool
 	isOpened   bool
+	// isSource is set if the files have been exported here.
+	isSource bool
 }
 
 var errKilled = errors.New("killed")
@@ -36,7 +38,7 @@ func newCluster() *cluster { return &cluster{keys: [ensembles]*table.Table{{}, {
 
 func (c *cluster) copy() *cluster {
 	other := newCluster()
-	other.seq = c.seq
+	other.seq, other.isSource = c.seq, c.isSource
 	for i, keys := range c.keys {
 		for e := range keys.All() {
 			other.keys[i].Apply(e)

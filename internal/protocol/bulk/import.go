@@ -194,5 +194,5 @@ func (c *Command) write(ensemble int, late bool, done int) error {
 }
 
 func (c *Command) orderOf(verb Verb, ensemble int, b Batch) Order {
-	return Order{Verb: verb, Ensemble: ensemble, From: b.From, Items: b.Items, Pools: b.Pools, Others: c.Others}
+	return Order{Verb: verb, Ensemble: ensemble, From: b.From, Items: b.Items, Pools: b.Pools, Others: c.Others, FromHere: c.FromHere}
 }

@@ -59,17 +59,24 @@ func isAtRest(all []kv.Closures, held *kv.Closure) bool {
 }
 
 // Saved returns what a restore needs of every ensemble's closures at one instant: the jobs that Mend would find unfinished, with
-// all their pools, and the runs that are over. An import that has let a replay in stays whole, or its next run would undo that.
+// all their pools, and the runs that are over. Wherever an import has let a replay in, it stays written, or its next run would undo that.
 func Saved(all []kv.Closures, restarted []bool, generation uint32) (saved kv.Closures) {
 	for _, found := range jobsOf(all) {
 		if job := halfDone(all, found.Prefix, restarted); job != nil {
 			c := kv.Closure{Job: *job, Run: latestOf(all, job.Prefix).Run, Stage: kv.ChangingKeys}
 			for _, closures := range all {
-				if held := closureOf(closures, job.Prefix); held != nil {
-					if c.Pools = append(c.Pools, held.Pools...); held.Run == c.Run && isWhole(held, generation) {
-						c.Stage = kv.Replaying
+				held := cmp.Or(closureOf(closures, job.Prefix), new(kv.Closure))
+				if c.Pools = append(c.Pools, held.Pools...); held.Run == c.Run && isWhole(held, generation) {
+					c.Stage = kv.Replaying
+				}
+				for _, run := range held.Written {
+					if held.Is(*job) {
+						c.Written = c.Written.With(run[0], run[1])
 					}
 				}
+			}
+			if c.Stage == kv.Replaying {
+				c.Written = slot.Runs{{0, slot.Count - 1}}
 			}
 			slices.SortFunc(c.Pools, bytes.Compare)
 			saved.List = append(saved.List, c)
@@ -84,6 +91,7 @@ func ShareOf(saved kv.Closures, ensemble, ensembles int) kv.Closures {
 	share := kv.Closures{List: slices.Clone(saved.List), Past: newest(saved.Past, ensemble)}
 	for i := range share.List {
 		c := &share.List[i]
+		c.Written = c.Written.Within(slot.Range(ensemble, ensembles))
 		c.Pools = slices.DeleteFunc(slices.Clone(c.Pools), func(pool []byte) bool { return slot.Ensemble(slot.Of(pool), ensembles) != ensemble })
 	}
 	return share

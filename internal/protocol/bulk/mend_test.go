@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
@@ -252,5 +253,46 @@ func TestARestoredJobNeedsNoMending(t *testing.T) {
 	c.past = []*cluster{}
 	if closed, err := c.mend(); err != nil || len(closed) != 1 || len(c.past) > 0 {
 		t.Errorf("the mending makes %d writes, and ends with %v and %v", len(c.past), closed, err)
+	}
+}
+
+// The replay refunds every seat. An ensemble that has lost all its data must get its seats again, and no other may.
+func TestNoMixOfLossesAndRestoresHasAnImportWrittenOverItsReplay(t *testing.T) {
+	const restore, mend, loseFirst = 'r', 'm', '0'
+	for _, history := range []string{"0r", "1r", "0mr", "1mr", "r0", "r1", "r1m", "1rr", "1r2", "1mr0mr"} {
+		c, lost := newCluster(), map[int]bool{}
+		must(t, c.run(moving))
+		for _, seat := range seats {
+			if !c.transact(ensembleOf(string(seat.Key)), func(tx *kv.Txn) { tx.Pass.Early = true; kv.Raw{Txn: tx}.Purge(seat.Key) }) {
+				t.Fatal("the replay was not let in")
+			}
+		}
+		for _, event := range history {
+			switch ensemble := int(event - loseFirst); event {
+			case restore:
+				c = c.restored()
+			case mend:
+				_, err := c.mend()
+				must(t, err)
+			default:
+				c.restarted, lost[ensemble] = [ensembles]bool{}, true
+				c.lose(1<<ensemble, newCluster())
+			}
+		}
+		must(t, errors.Join(c.run(moving), c.open("s:", false)))
+		for _, seat := range seats {
+			if key := string(seat.Key); c.has(key) != lost[ensembleOf(key)] {
+				t.Errorf("after %q, that %s is sold is %v", history, key, c.has(key))
+			}
+		}
+	}
+}
+
+func TestWhatIsWrittenGoesThroughARestoreIntoOtherEnsembles(t *testing.T) {
+	saved := kv.Closures{List: []kv.Closure{{Job: moving, Written: slot.Runs{{0, 5461}, {10923, 16383}}}}}
+	for ensemble, want := range []string{"0-4095", "4096-5461", "10923-12287", "12288-16383"} {
+		if got := kv.ReadClosures(ShareOf(saved, ensemble, 4).Entry(1)).List[0].Written.String(); got != want {
+			t.Errorf("ensemble %d gets the slots %q, and not %q", ensemble, got, want)
+		}
 	}
 }

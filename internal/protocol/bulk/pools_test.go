@@ -72,3 +72,11 @@ func TestAnImportAsksAboutAClaimWhosePoolMayHaveEndedWithIt(t *testing.T) {
 	must(t, errors.Join(c.move("park", export), c.open("park", false)))
 	c.expectParking(t, kv.Sums{Capacity: 9, Sold: 2})
 }
+
+func TestSkipTakesAnAbsentPoolForEndedOnlyInTheClusterThatHasExportedIt(t *testing.T) {
+	c, export := newCluster(), file{claim("a:{p}1", 1, 3, 0), claim("b:{p}1", 2, 3, 0)}
+	c.expectRefusal(t, SkipOthers, "a:", export, `"b:{p}1"`, "absent here")
+	c.isSource = true
+	must(t, errors.Join(c.moveWith(SkipOthers, false, "a:", export), c.open("a:", false)))
+	c.expectParking(t, kv.Sums{Capacity: 3, Sold: 1})
+}

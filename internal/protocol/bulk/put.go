@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -23,7 +24,8 @@ const (
 	Ask OtherClaims = iota
 	// WriteOthers writes those that are missing.
 	WriteOthers
-	// SkipOthers leaves them as they are here. It never leaves one out of a pool that has the prefix, or that the import gives a capacity.
+	// SkipOthers leaves them as they are here. It never leaves one out of a pool that has the prefix, that the import gives a capacity,
+	// or that may never have been here.
 	SkipOthers
 	// ignoreOthers is for the comparison that follows a repeat.
 	ignoreOthers
@@ -37,7 +39,7 @@ var (
 	errMayBeReleased = errors.New("is a claim that is missing here, but its pool is here or may have ended with its last claim, so it may have been released here.\n" +
 		"Give --other-claims write, which keeps its places taken, and then release any such claims that have been refunded")
 	errNoPoolToKeep = errors.New("is another show's claim on a pool that is absent here, so skipping it would free its places.\n" +
-		"Give --other-claims write or, if they are free, first make the pool with POOL.SET")
+		"Give --other-claims write, and then release any that have been refunded. Or, if they are free and POOL.SET had made the pool, first make it so here")
 )
 
 func (s *Step) isInside(key []byte) bool { return bytes.HasPrefix(key, s.order.Prefix) }
@@ -50,7 +52,7 @@ func (s *Step) put(tx kv.Raw, held *kv.Closure, items []Item, timersFrom elapsed
 		}
 		var err error
 		switch pool := item.PoolKey(); {
-		case s.order.Others == ignoreOthers && !s.isInside(item.Key):
+		case s.order.Others == ignoreOthers && !s.isInside(item.Key), held.Written.Has(slot.Of(item.Key)):
 		case s.isInside(pool):
 			err = s.putItem(tx, &item)
 		default:
@@ -91,8 +93,11 @@ func (s *Step) putInSharedPool(tx kv.Raw, held *kv.Closure, item *Item) error {
 		}
 		held.Pools, s.Made, isMade = slices.Insert(held.Pools, at, pool), append(s.Made, pool), true
 	}
+	// A Write cannot tell its own pools from those that were here.
+	_, wasHere := tx.AllKeys().Get(pool)
+	isNew := isMade || !wasHere && !s.order.FromHere && s.order.Verb == Compare
 	switch skips := s.order.Others == SkipOthers && !s.isInside(item.Key); {
-	case item.Form == table.PoolForm || skips && !isMade:
+	case item.Form == table.PoolForm || skips && !isNew:
 		return nil
 	case skips:
 		return errNoPoolToKeep

@@ -24,7 +24,7 @@ func (c *cluster) move(prefix string, f file) error { return c.moveWith(WriteOth
 
 func (c *cluster) moveWith(others OtherClaims, merge bool, prefix string, f file) error {
 	return c.with(kv.Job{Prefix: []byte(prefix), File: uint64(prefix[0]), IsExport: true}, func(command *Command) error {
-		command.Items, command.Others, command.Merge = f, others, merge
+		command.Items, command.Others, command.Merge, command.FromHere = f, others, merge, c.isSource
 		return carryOut(command)
 	})
 }
@@ -122,6 +122,7 @@ func TestOnlyTheOperatorSaysWhatBecomesOfAnotherShowsMissingClaim(t *testing.T) 
 		// Whether b was only rehearsed here, or has been refunded, its claim is missing.
 		must(t, errors.Join(c.move("b:", both), c.open("b:", false), c.run(kv.Job{Prefix: []byte("b:")}), c.run(kv.Job{Prefix: []byte("a:")})))
 		c.expectRefusal(t, Ask, "a:", both, `"b:{p}1"`, "--other-claims")
+		c.isSource = true
 		for others, sold := range map[OtherClaims]int64{WriteOthers: 3, SkipOthers: 1} {
 			for stop, err := 1, errKilled; err != nil; stop++ {
 				c := c.copy()

@@ -69,6 +69,8 @@ type Command struct {
 	Items  File
 	Merge  bool
 	Others OtherClaims
+	// FromHere is set if this cluster has exported the Items. A pool of theirs that is absent has then ended here.
+	FromHere bool
 	// Again insists on a job that has been done before.
 	Again bool
 	// Fits, unless nil, says why the cluster has no room for the Items, of which so many are there already.

@@ -33,6 +33,7 @@ type Order struct {
 	From         int         `json:",omitzero"`
 	Items, Pools []byte      `json:",omitzero"`
 	Others       OtherClaims `json:",omitzero"`
+	FromHere     bool        `json:",omitzero"`
 }
 
 // A Verb is what an Order does.
@@ -134,6 +135,7 @@ const pastBytesAtHome, pastBytes, bytesOfARun = 48 << 10, 640, 36
 type Step struct {
 	order        *Order
 	items, pools []Item
+	ensembles    int
 	Answer
 }
 
@@ -152,7 +154,7 @@ func NewStep(o *Order, ensembles int) (s *Step, err error) {
 		}
 		return items
 	}
-	s = &Step{order: o, items: read(o.Items), pools: read(o.Pools)}
+	s = &Step{order: o, items: read(o.Items), pools: read(o.Pools), ensembles: ensembles}
 	return s, err
 }
 
@@ -257,7 +259,7 @@ func (s *Step) take(held *kv.Closure, run uint64) {
 		held = &s.List[len(s.List)-1]
 	}
 	if !held.Is(o.Job) {
-		held.Done, held.TimersFrom = 0, 0
+		held.Done, held.TimersFrom, held.Written = 0, 0, nil
 	} else if held.By == 0 && o.File != 0 {
 		held.Done = 0 // The keys that release 0.5 has written may lack their guards.
 	}
@@ -279,7 +281,9 @@ func (s *Step) work(tx kv.Raw, held *kv.Closure) bool {
 	case o.Verb == Advance && o.Stage == kv.ChangingKeys && o.Ensemble != Home:
 		return true
 	case o.Verb == Advance:
-		held.Stage, held.Generation = o.Stage, o.Generation
+		if held.Stage, held.Generation = o.Stage, o.Generation; o.Stage == kv.Replaying {
+			held.Written = slot.Runs{}.With(slot.Range(o.Ensemble, s.ensembles))
+		}
 		tx.Urge(kv.Settling)
 	case o.Verb == Delete:
 		if held.Done += s.delete(tx, held); len(tx.Changes()) == 0 {

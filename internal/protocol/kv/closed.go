@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -84,6 +85,9 @@ type Closure struct {
 	Generation uint32
 	// Pools has, in order, those outside the prefix that the import has made here. They are closed with it.
 	Pools [][]byte `json:"-"`
+	// Written has the ensemble's slots that have had all of an export's keys. A replay may have changed those since, so no later run
+	// writes there. Done says that too, but cannot go through a restore into other ensembles.
+	Written slot.Runs `json:"-"`
 }
 
 // HasPool reports whether a key is among its Pools, or else where it would be.
@@ -115,6 +119,9 @@ func ReadClosures(e table.Entry) (cs Closures) {
 			for pools := codec.NewReader(r.Bytes()); pools.More(); {
 				c.Pools = append(c.Pools, slices.Clone(pools.Bytes()))
 			}
+			for range r.UintUpTo(slot.Count) {
+				c.Written = c.Written.With(int(r.Uint()), int(r.Uint()))
+			}
 			if r.Bool() {
 				list = &cs.Past
 			}
@@ -140,7 +147,11 @@ func (cs Closures) Entry(version table.Seq) table.Entry {
 				pools = codec.AppendBytes(pools, pool)
 			}
 			b = codec.AppendUint(codec.AppendUint(codec.AppendBool(b, c.IsExport), c.By), c.Generation)
-			b = codec.AppendBool(codec.AppendBytes(b, pools), i >= len(cs.List))
+			b = codec.AppendUint(codec.AppendBytes(b, pools), len(c.Written))
+			for _, run := range c.Written {
+				b = codec.AppendUint(codec.AppendUint(b, run[0]), run[1])
+			}
+			b = codec.AppendBool(b, i >= len(cs.List))
 		}
 	}
 	return table.Entry{Key: ClosuresName, Value: b, Version: version, Kind: table.Pooled}

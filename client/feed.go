@@ -145,10 +145,11 @@ func (r *feedReader) next(ctx context.Context) (entries []*feed.Entry, err error
 	switch {
 	case len(entries) > 0:
 	case r.mayHavePending:
-		entries, _, err = r.group.Claim(ctx, r.Name, feed.Selection{To: feed.LastID, Count: r.Batch, Holder: r.Name})
+		entries, _, err = r.group.Claim(ctx, consumer.Own(r.Name, r.Batch))
 		r.mayHavePending = len(entries) > 0
 	case !time.Now().Before(r.claimAt):
-		if entries, _, err = r.group.Claim(ctx, r.Name, feed.Selection{To: feed.LastID, Count: r.Batch, MinIdle: r.ClaimAfter}); len(entries) == 0 {
+		idle := feed.Selection{To: feed.LastID, Count: r.Batch, MinIdle: r.ClaimAfter}
+		if entries, _, err = r.group.Claim(ctx, consumer.Claim{Consumer: r.Name, Selection: idle}); len(entries) == 0 {
 			r.claimAt = time.Now().Add(r.ClaimAfter / 4)
 		}
 		r.mayHavePending = len(entries) > 0 // A batch of large values leaves some out.

@@ -14,12 +14,26 @@ import (
 // mostConsumers bounds those of which a group remembers anything. The others' entries wait to be claimed.
 const mostConsumers = 4096
 
-// Claim hands some pending entries to a consumer, which may have them already. If any ids are given, it takes no others.
-// Rest is where to go on, or zero at the end.
+// A Claim is for pending entries, which the Consumer may have already.
+type Claim struct {
+	Consumer string
+	feed.Selection
+	// Only, unless empty, has the ids of all that it may take.
+	Only []feed.ID
+	// Uncounted leaves their counts of deliveries as they are.
+	Uncounted bool
+}
+
+// Own returns the Claim for a consumer's first pending entries.
+func Own(consumer string, count int) Claim {
+	return Claim{Consumer: consumer, Selection: feed.Selection{To: feed.LastID, Count: count, Holder: consumer}}
+}
+
+// Claim hands the entries over. Rest is where to go on, or zero at the end.
 //
 // It waits out a failover, and passes over ensembles that are down for longer. A consumer that asks for its own entries takes
 // the end for all of them, so a Read gives it its pending entries again once those ensembles are back.
-func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, only ...feed.ID) (entries []*feed.Entry, rest feed.ID, _ error) {
+func (g *Group) Claim(ctx context.Context, s Claim) (entries []*feed.Entry, rest feed.ID, _ error) {
 	// Each try but the last finds more ensembles down.
 	const tries = 3
 	v := g.view.Load()
@@ -27,30 +41,30 @@ func (g *Group) Claim(ctx context.Context, consumer string, s feed.Selection, on
 		v.refresh(ctx, time.Now().Add(-pollEvery), false)()
 		s.Except = v.down()
 	}
-	token, again := g.pages.tokenFor(s)
-	if again {
-		// The home counts no delivery under the token of the last one, so keep that only while earlier pages are pending.
-		first, _, err := g.Pending(ctx, feed.Selection{To: feed.LastID, Count: 1, Holder: s.Holder})
-		if err != nil {
-			return nil, rest, err
-		} else if len(first) == 0 || first[0].ID.Compare(s.From) >= 0 {
-			token = newToken()
-		}
+	o := feed.Order{Verb: feed.Claim, Consumer: s.Consumer, Token: g.pages.tokenFor(s.Selection), Entries: named(s.Only)}
+	if s.Uncounted {
+		o.Token--
 	}
 	for range tries {
-		result, err := g.order(ctx, feed.Order{Verb: feed.Claim, Consumer: consumer, Token: token, Selection: s, Entries: named(only)})
+		o.Selection = s.Selection
+		result, err := g.order(ctx, o)
 		if err != nil {
 			return nil, rest, err
 		}
 		v = g.viewOf(result.Life)
-		entries, rest, err = v.fetchPending(ctx, result.Entries)
+		loan, err := g.borrow(ctx, len(result.Entries))
+		if err != nil {
+			return nil, rest, errors.Join(ErrUnknown, err)
+		}
+		entries, rest, err = v.fetchPending(ctx, result.Entries, loan)
+		loan.repay()
 		down := v.down()
 		switch {
 		case s.Holder == "":
 		case len(s.Except)+len(down) > 0:
-			v.owe(consumer)
+			v.owe(s.Consumer)
 		case len(entries) > 0 && !result.Passed:
-			g.pages.note(s, entries[len(entries)-1].ID, token)
+			g.pages.note(s.Selection, entries[len(entries)-1].ID, o.Token)
 		}
 		if err != nil || len(entries) > 0 || len(result.Entries) == 0 {
 			return entries, cmp.Or(rest, result.Rest), err
@@ -65,7 +79,7 @@ func (g *Group) repay(ctx context.Context, v *view, r Request) ([]*feed.Entry, e
 	if !v.settle(r.Consumer) {
 		return nil, nil
 	}
-	entries, rest, err := g.Claim(ctx, r.Consumer, feed.Selection{To: feed.LastID, Count: r.Count, Holder: r.Consumer})
+	entries, rest, err := g.Claim(ctx, Own(r.Consumer, r.Count))
 	if err != nil || rest != (feed.ID{}) {
 		v.owe(r.Consumer)
 	}
@@ -90,14 +104,14 @@ func (v *view) settle(consumer string) (due bool) {
 }
 
 // fetchPending returns the first of some entries, up to about feed.MaxBytes, without those of ensembles that are down. Rest is the next, or zero.
-func (v *view) fetchPending(ctx context.Context, missing []feed.Pending) (entries []*feed.Entry, rest feed.ID, _ error) {
+func (v *view) fetchPending(ctx context.Context, missing []feed.Pending, l loan) (entries []*feed.Entry, rest feed.ID, _ error) {
 	// A node's answer may be cut short. It has at least the first entry that is missing, if it serves that.
 	for bytes, began := 0, time.Now(); len(missing) > 0; {
 		if bytes >= feed.MaxBytes {
 			return entries, missing[0].ID, nil
 		}
 		spans, found := spansOf(missing), map[feed.ID]*feed.Entry{}
-		for _, news := range v.fetch(ctx, spans) {
+		for _, news := range v.fetch(ctx, spans, l) {
 			if news.Ensemble == spans[0].Ensemble && news.First > spans[0].From {
 				return nil, rest, feed.Trimmed
 			}

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/wait"
 	"github.com/brightgate/tutti/internal/protocol/feed"
@@ -44,6 +46,8 @@ var (
 type Groups struct {
 	mu   sync.Mutex
 	read map[[2]string]*Group
+	// memory is what their fetches share.
+	memory *semaphore.Weighted
 }
 
 // Get returns a group, which need not exist.
@@ -56,7 +60,10 @@ func (gs *Groups) Get(cluster Cluster, feedName, name string) *Group {
 		if gs.read == nil || len(gs.read) == mostKept {
 			gs.read = map[[2]string]*Group{}
 		}
-		g = &Group{cluster: cluster, feed: feedName, name: name}
+		if gs.memory == nil {
+			gs.memory = semaphore.NewWeighted(fetchedAtOnce)
+		}
+		g = &Group{memory: gs.memory, cluster: cluster, feed: feedName, name: name}
 		gs.read[[2]string{feedName, name}] = g
 	}
 	return g
@@ -67,8 +74,10 @@ type Group struct {
 	cluster    Cluster
 	feed, name string
 	// view is nil until the first read. It is replaced whenever the group's feed.Life is found to have changed.
-	view  atomic.Pointer[view]
-	pages pages
+	view   atomic.Pointer[view]
+	pages  pages
+	memory *semaphore.Weighted
+	gauge  gauge
 }
 
 func newToken() uint64 { return rand.Uint64() | 1 }

@@ -20,14 +20,13 @@ type page struct {
 	token      uint64
 }
 
-// tokenFor also reports whether the last page is asked for again.
-func (p *pages) tokenFor(s feed.Selection) (token uint64, again bool) {
+func (p *pages) tokenFor(s feed.Selection) uint64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if last, has := p.last[s.Holder]; has && s.From.Time != 0 && (s.From == last.next || s.From == last.from) {
-		return last.token, s.From == last.from
+		return last.token
 	}
-	return newToken(), false
+	return newToken()
 }
 
 // forget is for a consumer that may get new entries, some of which would belong in its earlier pages.

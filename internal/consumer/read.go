@@ -106,7 +106,12 @@ func (g *Group) ReadAhead(ctx context.Context, r Request) (entries []*feed.Entry
 func (g *Group) take(ctx context.Context, v *view, r Request) (_ []*feed.Entry, err error) {
 	o := v.ahead.take(r.Count)
 	if o == nil {
-		o, err = g.prepare(ctx, v, r.Count, nil)
+		var l loan
+		if l, err = g.borrow(ctx, int(min(v.backlog(nil), uint64(r.Count)))); err != nil {
+			return nil, err
+		}
+		defer l.repay()
+		o, err = g.prepare(ctx, v, r.Count, nil, l)
 	}
 	if o == nil {
 		v.ahead.clear() // No entry may follow the error of a gap.
@@ -116,7 +121,7 @@ func (g *Group) take(ctx context.Context, v *view, r Request) (_ []*feed.Entry, 
 }
 
 // prepare goes through the ensembles that seem to have news, a few at a time, until some have entries to fetch. It leaves out those of some spans.
-func (g *Group) prepare(ctx context.Context, v *view, count int, except []feed.Span) (*offer, error) {
+func (g *Group) prepare(ctx context.Context, v *view, count int, except []feed.Span, l loan) (*offer, error) {
 	for candidates, first := v.candidates(count, except), true; first || len(candidates) > 0; first = false {
 		chosen, firsts := v.choose(candidates, count)
 		result, err := g.order(ctx, feed.Order{Verb: feed.Look, Cursors: chosen, Generation: v.latestGeneration()})
@@ -133,7 +138,7 @@ func (g *Group) prepare(ctx context.Context, v *view, count int, except []feed.S
 			}
 		}
 		if spans := v.plan(result.Cursors, count); len(spans) > 0 {
-			if o := newOffer(spans, v.fetch(ctx, spans)); len(o.entries) > 0 {
+			if o := newOffer(spans, v.fetch(ctx, spans, l)); len(o.entries) > 0 {
 				return o, nil
 			}
 			return nil, errAgain // Their ensembles have turned out to be silent, or to have trimmed them.
@@ -150,7 +155,7 @@ func (g *Group) deliver(ctx context.Context, v *view, r Request, o *offer) ([]*f
 	}
 	if o.isFull(r.Count) && v.backlog(o.spans) >= uint64(r.Count) {
 		v.ahead.start(r.Count, func() *offer {
-			next, _ := g.prepare(context.WithoutCancel(ctx), v, r.Count, o.spans) // Its reader will meet any error itself.
+			next, _ := g.prepare(context.WithoutCancel(ctx), v, r.Count, o.spans, loan{g, feed.MaxBytes / 2}) // Its reader will meet any error itself.
 			return next
 		})
 	}

@@ -53,7 +53,8 @@ type source struct {
 	heardAt, sureAt time.Time
 	// silentSince is when the first question was sent that it has not answered, or zero if it has answered the last.
 	silentSince time.Time
-	asking      bool
+	// asking and askingSurely are set while such a question for news is under way.
+	asking, askingSurely bool
 }
 
 // note takes in whether it has answered a question that was sent at some time.
@@ -68,6 +69,13 @@ func (s *source) note(answered bool, sent time.Time, sure bool) {
 	if sure && sent.After(s.sureAt) {
 		s.sureAt = sent
 	}
+}
+
+func (s *source) isAsking(sure bool) *bool {
+	if sure {
+		return &s.askingSurely
+	}
+	return &s.asking
 }
 
 // isDown reports whether it has been silent for longer than a failover takes.
@@ -139,7 +147,9 @@ func (v *view) ask(ctx context.Context, q *feed.Question) []feed.News {
 	}
 	for _, span := range q.Spans {
 		s := &v.sources[span.Ensemble]
-		s.asking = s.asking && span.Count > 0
+		if span.Count == 0 {
+			*s.isAsking(q.Sure) = false
+		}
 		s.note(err == nil && !unserved[span.Ensemble], sent, q.Sure)
 	}
 	return answer.News
@@ -153,8 +163,8 @@ func (v *view) refresh(ctx context.Context, since time.Time, sure bool) (await f
 	// A question follows the leader of its first span, so that must not always be one that has none.
 	for i, from := 0, rand.N(len(v.sources)); i < len(v.sources); i++ {
 		ensemble := (from + i) % len(v.sources)
-		if s := &v.sources[ensemble]; !s.asking && (s.heardAt.Before(since) || sure && s.sureAt.Before(since)) {
-			s.asking, spans = true, append(spans, feed.Span{Ensemble: ensemble, First: s.first, From: s.next})
+		if s := &v.sources[ensemble]; !s.askingSurely && (!s.asking && s.heardAt.Before(since) || sure && s.sureAt.Before(since)) {
+			*s.isAsking(sure), spans = true, append(spans, feed.Span{Ensemble: ensemble, First: s.first, From: s.next})
 		}
 	}
 	if questions := v.questions(spans, sure); len(questions) > 0 {
@@ -186,14 +196,17 @@ func (v *view) askAll(ctx context.Context, questions []*feed.Question) []feed.Ne
 }
 
 // fetch returns the news of some spans, which may lack entries. The first span has at least one, if its ensemble does.
-func (v *view) fetch(ctx context.Context, spans []feed.Span) []feed.News {
+func (v *view) fetch(ctx context.Context, spans []feed.Span, l loan) []feed.News {
 	v.mu.Lock()
 	questions := v.questions(spans, false)
 	v.mu.Unlock()
 	for _, q := range questions {
-		q.Bytes = feed.MaxBytes / len(questions)
+		q.Bytes = int(min(max(l.bytes, leastFetched), l.gauge.most()/int64(len(questions))))
 	}
-	return v.askAll(ctx, questions)
+	began := time.Now()
+	fetched := v.askAll(ctx, questions)
+	l.note(fetched, time.Since(began))
+	return fetched
 }
 
 // isSure reports whether every ensemble has answered a sure question that was sent since some time.

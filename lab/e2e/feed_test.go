@@ -254,8 +254,12 @@ func TestEachReadOfAPendingEntryIsADelivery(t *testing.T) {
 		}
 	}
 	rereads("0", 4)
-	f.ack(entries[0])
+	f.read("ann", "0", 1)
 	rereads(entries[0].ID, 7)
+	f.ack(entries[0])
+	f.expect("XCLAIM feed:seats g bob 0 "+entries[1].ID+" JUSTID", "["+entries[1].ID)
+	f.expect("XAUTOCLAIM feed:seats g ann 0 0 JUSTID", "[0-0 ["+entries[1].ID)
+	rereads(entries[0].ID, 10)
 }
 
 func TestAFullFeedRefusesNoWriteAndItsLaggingGroupGetsAnError(t *testing.T) {

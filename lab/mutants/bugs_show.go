@@ -70,7 +70,7 @@ var showBugs = []mutant{
 	{"bulk-guesses-at-other-claims", "an import writes another show's claim unasked, although that may have been refunded here",
 		[]edit{{"protocol/bulk", "o.Others != WriteOthers", "false"}}},
 	{"bulk-skips-claims-of-a-new-pool", "an import makes a pool without the other shows' claims",
-		[]edit{{"protocol/bulk", "skips && !isNew", "skips"}}},
+		[]edit{{"protocol/bulk", "skips && !isNew", "skips && (true || isNew)"}}},
 	{"bulk-skips-claims-that-were-never-here", "an import leaves other shows' claims out of a pool that takes have made in another cluster",
 		[]edit{{"protocol/bulk", " || !wasHere && !s.order.FromHere", " || !wasHere && false"}}},
 	{"bulk-restore-forgets-what-is-written", "after a loss of data and a restore, an import is written again over its replay",
@@ -83,6 +83,6 @@ var showBugs = []mutant{
 		[]edit{{"protocol/bulk", "t.Keys() - t.MadePools", "t.Keys() - t.ClaimsOutside - t.MadePools"}}},
 	{"bulk-guesses-at-an-ended-pool", "an import writes a claim unasked, although its pool may have ended with its refund",
 		[]edit{{"protocol/bulk", "wasHere || item.MakesPool", "wasHere"}}},
-	{"bulk-restore-forgets-a-replay", "after a restore, an import is written again over its replay",
+	{"bulk-restore-forgets-a-replay", "after a restore, an import that was whole cannot be opened",
 		[]edit{{"protocol/bulk", "held.Run == c.Run && isWhole(held, generation)", "false"}}},
 }

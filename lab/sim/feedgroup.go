@@ -41,11 +41,22 @@ func (g *feedGroup) order(o feed.Order, then func(feed.Result)) {
 		w.after(w.lease/2, send)
 		if n := w.anyNode(func(n *node) bool { return n.peer(groupHome) != nil && !n.peer(groupHome).Committed().IsZero() }); n != nil {
 			step := &recorder.Step{Rights: recorder.Rights{Writes: true}, Order: o, Ensembles: w.ensembles}
-			n.runOp(groupHome, step, w.upTo(w.latency), func(outcome kv.Outcome) {
+			answer := func(outcome kv.Outcome) {
 				if outcome == kv.Done && !answered && !g.removed && !(w.stormy && w.chance(0.1)) {
 					answered = true
 					w.require(step.Result.Fault == 0, "order %d of a group gets %v", o.Verb, step.Result.Fault)
 					then(step.Result)
+				}
+			}
+			if !o.Verb.Searches() {
+				n.runOp(groupHome, step, w.upTo(w.latency), answer)
+				return
+			}
+			n.runOp(groupHome, opFunc(step.Gather), w.upTo(w.latency), func(outcome kv.Outcome) {
+				if outcome == kv.Done && step.Search() {
+					n.runOp(groupHome, step, w.upTo(w.latency), answer)
+				} else {
+					answer(outcome)
 				}
 			})
 		}

@@ -239,6 +239,7 @@ func TestAfterARestoreNoImportIsWrittenOverItsReplay(t *testing.T) {
 func TestARestoreTakesNoImportForWholeThatHasLostDataSince(t *testing.T) {
 	c := newCluster()
 	must(t, c.run(moving))
+	must(t, c.restored().open("s:", false))
 	c.lose(0b010, newCluster())
 	if err := c.restored().open("s:", false); !errors.Is(err, ErrUnfinished) {
 		t.Errorf("opening two thirds of a show ends with %v", err)

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"iter"
 	"strings"
 	"time"
 
@@ -45,12 +46,16 @@ const (
 // Writes reports whether the verb may change the group.
 func (v Verb) Writes() bool { return v != Look && v != List && v != Sum }
 
+// Searches reports whether it goes through all of the group's pending entries.
+func (v Verb) Searches() bool { return v >= List }
+
 // An Order is one step of a group. Any may be repeated: a copy that finds its Token has the result of the first.
 type Order struct {
 	Verb                  Verb
 	Feed, Group, Consumer string
 	// Life is the one that the sender has seen. Create goes by its Feed. Move, Destroy and Deliver go by all of it.
-	Life  Life
+	Life Life
+	// Token is odd, except in a Claim that is not to count as a delivery.
 	Token uint64
 	// Generation is the latest in which the sender has found any ensemble.
 	Generation uint32
@@ -59,6 +64,13 @@ type Order struct {
 	Entries []Pending
 	Selection
 }
+
+// Deliveries returns how many a Claim adds to the Times of its entries.
+func (o *Order) Deliveries() uint64 { return o.Token & 1 }
+
+// IsLaterPage reports whether a Claim goes on through a consumer's own entries. It may then have an earlier order's Token, and so counts
+// even where it finds that.
+func (o *Order) IsLaterPage() bool { return o.Holder != "" && o.From.Time != 0 }
 
 // Life tells a group from the earlier ones of its name, and from what it was before it was last moved.
 type Life struct {
@@ -234,16 +246,30 @@ func AppendPending(b []byte, list []Pending) []byte {
 	})
 }
 
-// ReadPending decodes what AppendPending wrote.
-func ReadPending(r *codec.Reader) []Pending {
-	var p Pending
-	return readList(r, MaxCount, func(r *codec.Reader) Pending {
-		p.ID = ID{p.ID.Time + uint64(r.Int()), p.ID.Place + uint64(r.Int())}
-		if p.KeyHash = uint32(r.Uint()); r.Bool() {
-			p.Delivery = Delivery{readName(r), r.Fixed(), r.Int(), r.Uint()}
+// EachPending decodes what AppendPending wrote, into one Pending after another.
+func EachPending(r *codec.Reader) iter.Seq[*Pending] {
+	return func(yield func(*Pending) bool) {
+		var p Pending
+		for range r.UintUpTo(min(MaxCount, r.Len())) {
+			p.ID = ID{p.ID.Time + uint64(r.Int()), p.ID.Place + uint64(r.Int())}
+			if p.KeyHash = uint32(r.Uint()); r.Bool() {
+				p.Delivery = Delivery{readName(r), r.Fixed(), r.Int(), r.Uint()}
+			}
+			if !yield(&p) {
+				return
+			}
 		}
-		return p
-	})
+	}
+}
+
+// ReadPending returns them all.
+func ReadPending(r *codec.Reader) []Pending {
+	count := *r
+	list := make([]Pending, 0, count.UintUpTo(min(MaxCount, r.Len())))
+	for p := range EachPending(r) {
+		list = append(list, *p)
+	}
+	return list
 }
 
 func (l Life) append(b []byte) []byte { return codec.AppendFixed(codec.AppendUint(b, l.Feed), l.Token) }

@@ -1,9 +1,7 @@
 package recorder
 
 import (
-	"maps"
 	"slices"
-	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/feed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -23,6 +21,7 @@ type Step struct {
 
 	all   *roster
 	group *group
+	search
 }
 
 // Run implements kv.Op.
@@ -79,10 +78,8 @@ func (s *Step) run(tx kv.Raw) feed.Fault {
 		return s.deliver()
 	case feed.Acknowledge:
 		s.acknowledge()
-	case feed.List, feed.Claim:
-		s.pick()
-	case feed.Sum:
-		s.sum()
+	case feed.List, feed.Claim, feed.Sum:
+		s.searchOrClaim()
 	}
 	return 0
 }
@@ -199,70 +196,4 @@ func (s *Step) acknowledge() {
 		})
 		return len(c.pending) < c.counted
 	})
-}
-
-// pick serves List and Claim.
-func (s *Step) pick() {
-	type held struct {
-		*feed.Pending
-		in *cursor
-	}
-	var all []held
-	for c := range s.all.busy(s.group) {
-		if _, left := slices.BinarySearch(s.Order.Except, c.Ensemble); left {
-			continue
-		}
-		for i := range c.pending {
-			all = append(all, held{&c.pending[i], c})
-		}
-	}
-	slices.SortFunc(all, func(a, b held) int { return a.ID.Compare(b.ID) })
-	o, claims := &s.Order, s.Order.Verb == feed.Claim
-	passedKeys, changed := map[uint32]bool{}, map[int]*cursor{}
-	named := map[feed.ID]bool{}
-	for _, p := range o.Entries {
-		named[p.ID] = true
-	}
-	for _, p := range all {
-		repeated := claims && p.Token == o.Token
-		if repeated && p.ID.Compare(o.From) < 0 {
-			continue // The consumer has had it in an earlier page.
-		}
-		idle := time.Duration(max(s.Result.Now-p.At, 0)) * time.Microsecond
-		wanted := p.ID.Compare(o.From) >= 0 && p.ID.Compare(o.To) <= 0 && (o.Holder == "" || p.Consumer == o.Holder) && idle >= o.MinIdle
-		wanted = wanted && (len(named) == 0 || named[p.ID])
-		if !wanted && !repeated || claims && passedKeys[p.KeyHash] {
-			passedKeys[p.KeyHash] = true
-			s.Result.Passed = s.Result.Passed || wanted
-			continue
-		}
-		if len(s.Result.Entries) == o.Count {
-			s.Result.Rest = p.ID
-			break
-		}
-		if claims && !repeated {
-			p.Delivery = feed.Delivery{Consumer: o.Consumer, Token: o.Token, At: s.Result.Now, Times: p.Times + 1}
-			changed[p.in.Ensemble] = p.in
-		}
-		s.Result.Entries = append(s.Result.Entries, *p.Pending)
-	}
-	for _, ensemble := range slices.Sorted(maps.Keys(changed)) {
-		s.all.store(s.group, changed[ensemble])
-	}
-	s.saveIfChanged()
-}
-
-func (s *Step) sum() {
-	holders := map[string]feed.Holder{}
-	for c := range s.all.busy(s.group) {
-		for _, p := range c.pending {
-			h := holders[p.Consumer]
-			h.Consumer = p.Consumer
-			h.Add(1, p.ID, p.ID)
-			holders[p.Consumer] = h
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(holders)) {
-		s.Result.Holders = append(s.Result.Holders, holders[name])
-	}
 }

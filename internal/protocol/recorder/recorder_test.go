@@ -180,7 +180,7 @@ func TestAClaimPassesNoEntryOfItsKeyEvenIfTheConsumerHasThat(t *testing.T) {
 	l, token := newLeader(), uint64(0)
 	order := func(o feed.Order) []feed.Pending {
 		token++
-		o.Feed, o.Group, o.Token, o.Life = seats.Name, "g", token, feed.Life{Feed: seats.ID, Token: 1}
+		o.Feed, o.Group, o.Token, o.Life = seats.Name, "g", 2*token-1, feed.Life{Feed: seats.ID, Token: 1}
 		step := &Step{Order: o, Ensembles: 1}
 		l.run(step)
 		return step.Result.Entries

@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
@@ -110,7 +109,12 @@ func (all *roster) position(g *group, ensemble int) (cursor, codec.Reader) {
 
 func (all *roster) cursor(g *group, ensemble int) *cursor {
 	c, r := all.position(g, ensemble)
-	c.pending = feed.ReadPending(&r)
+	return c.with(r)
+}
+
+// with returns the cursor with its pending entries.
+func (c cursor) with(pending codec.Reader) *cursor {
+	c.pending = feed.ReadPending(&pending)
 	c.counted = len(c.pending)
 	return &c
 }
@@ -128,16 +132,4 @@ func (all *roster) store(g *group, c *cursor) {
 func (c *cursor) entry(seq table.Seq) table.Entry {
 	value := codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{byte(table.GroupForm)}, c.Next), c.Unacknowledged), c.gapAt)
 	return hidden(c.name, feed.AppendPending(value, c.pending), seq)
-}
-
-// busy yields a group's cursors that have pending entries.
-func (all *roster) busy(g *group) iter.Seq[*cursor] {
-	return func(yield func(*cursor) bool) {
-		for ensemble, left := 0, g.pending; left > 0 && ensemble < g.ensembles; ensemble++ {
-			c := all.cursor(g, ensemble)
-			if left -= len(c.pending); len(c.pending) > 0 && !yield(c) {
-				return
-			}
-		}
-	}
 }

@@ -15,8 +15,8 @@ import (
 
 // This file is a node's end of package consumer. Package streams has the commands that a gateway makes of it.
 
-// These are the store's prices for one entry, and for a feed's or a group's state in one ensemble.
-const perEntry, perEnsemble = 200 * time.Nanosecond, 2 * time.Microsecond
+// These are the store's prices for one entry, for one that a search only passes, and for a feed's or a group's state in one ensemble.
+const perEntry, perSearched, perEnsemble = 200 * time.Nanosecond, 30 * time.Nanosecond, 2 * time.Microsecond
 
 // Tipped is a Backend that can tell quickly which ensembles have no news.
 type Tipped interface{ Tips() recorder.Tips }
@@ -82,18 +82,30 @@ func (l *local) carryOutOrder(args command.Args) *wire.Error {
 	if err := c.pay(c.budget.Store, price); err != nil {
 		return err
 	}
-	run := l.readNow
-	if o.Verb.Writes() {
-		run = l.submitNow
-	}
 	if c.terms.shared {
 		return errCostly
 	}
 	l.submitUnsent()
-	if err := run(feed.Home(o.Feed), step.Run); err != nil {
+	if err := l.runOrder(step); err != nil {
 		return err
 	}
 	return c.writeMessage(step.Result.Append(nil))
+}
+
+func (l *local) runOrder(step *recorder.Step) *wire.Error {
+	switch home := feed.Home(step.Order.Feed); {
+	case step.Order.Verb == feed.Look:
+		return l.readNow(home, step.Run)
+	case step.Order.Verb.Searches():
+		if err := l.readNow(home, step.Gather); err != nil {
+			return err
+		} else if err := l.conn.pay(l.conn.budget.Store, perSearched*time.Duration(step.Gathered())); err != nil || !step.Search() {
+			return err
+		}
+		fallthrough
+	default:
+		return l.submitNow(home, step.Run)
+	}
 }
 
 func (c *conn) writeMessage(message []byte) *wire.Error {

@@ -161,7 +161,7 @@ func (s *Session) XReadGroup(args command.Args) *wire.Error {
 		// Its entries are pending for a moment, under a name that keeps them apart from those which the consumer is to acknowledge.
 		r.Consumer = fmt.Sprintf("noack-%x", xxh3.HashString(r.Consumer))
 	}
-	own := feed.Selection{To: feed.LastID, Count: r.Count, Holder: r.Consumer}
+	own := consumer.Own(r.Consumer, r.Count)
 	if !wantsNew {
 		if own.From, err = parseBound(append([]byte("("), r.id...), +1); err != nil {
 			return err
@@ -172,7 +172,7 @@ func (s *Session) XReadGroup(args command.Args) *wire.Error {
 		var entries []*feed.Entry
 		// With NOACK, entries are pending only if an earlier command has failed. Its consumer would never ask for those.
 		if !wantsNew || r.noAck {
-			entries, _, err = group.Claim(ctx, r.Consumer, own)
+			entries, _, err = group.Claim(ctx, own)
 		}
 		if wantsNew && err == nil && len(entries) == 0 {
 			if entries, err = group.Read(ctx, r.Request); len(entries) == 0 {
@@ -276,7 +276,7 @@ func (s *Session) XAutoClaim(args command.Args) *wire.Error {
 		return wire.Errorf(wire.Err, "COUNT must be > 0")
 	}
 	return s.withGroup(args[1], args[2:4], func(ctx context.Context, group *consumer.Group) (func(*wire.Output), error) {
-		entries, rest, err := group.Claim(ctx, string(args[3]), wanted)
+		entries, rest, err := group.Claim(ctx, consumer.Claim{Consumer: string(args[3]), Selection: wanted, Uncounted: justIDs})
 		// The last list is always empty, since an entry that has been trimmed is an error.
 		return func(out *wire.Output) {
 			wire.WriteArray(out, rest.String(), func() { writeFeedEntries(out, entries, justIDs) }, []string{})
@@ -296,7 +296,8 @@ func (s *Session) XClaim(args command.Args) *wire.Error {
 		return err
 	}
 	return s.withGroup(args[1], args[2:4], func(ctx context.Context, group *consumer.Group) (func(*wire.Output), error) {
-		entries, _, err := group.Claim(ctx, string(args[3]), feed.Selection{To: feed.LastID, Count: len(ids), MinIdle: minIdle}, ids...)
+		wanted := feed.Selection{To: feed.LastID, Count: len(ids), MinIdle: minIdle}
+		entries, _, err := group.Claim(ctx, consumer.Claim{Consumer: string(args[3]), Selection: wanted, Only: ids, Uncounted: justIDs})
 		return func(out *wire.Output) { writeFeedEntries(out, entries, justIDs) }, err
 	})
 }

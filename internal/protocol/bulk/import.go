@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
 // File is what an import writes.
@@ -194,5 +195,10 @@ func (c *Command) write(ensemble int, late bool, done int) error {
 }
 
 func (c *Command) orderOf(verb Verb, ensemble int, b Batch) Order {
-	return Order{Verb: verb, Ensemble: ensemble, From: b.From, Items: b.Items, Pools: b.Pools, Others: c.Others, FromHere: c.FromHere}
+	return Order{Verb: verb, Ensemble: ensemble, From: b.From, Items: b.Items, Pools: b.Pools, Others: c.Others, WasHere: c.wasHere()}
+}
+
+// wasHere reports whether the show is known to have been in this cluster. A pool of its claims that is absent has then ended here.
+func (c *Command) wasHere() bool {
+	return c.FromHere || slices.ContainsFunc(c.past, func(p kv.Closure) bool { return p.File == 0 && p.Done > 0 && p.Overlaps(string(c.Prefix)) })
 }

@@ -1,9 +1,11 @@
 package bulk
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
 
@@ -21,4 +23,16 @@ func TestKnownF168MendingAJobAfterALossNeedsClusterVersion4(t *testing.T) {
 		err = fmt.Errorf("it makes %d writes, which a cluster below version %d refuses", len(c.past), Version)
 	}
 	knownbug.Expect(t, "F168", err)
+}
+
+// The other show has never been here. The cluster would look the same if it had, and its claim had been refunded.
+func TestKnownF185AWrongSkipIsNotRefusedWhereTheShowHasBeen(t *testing.T) {
+	c := newCluster()
+	c.put("a:seat", "sold")
+	must(t, c.run(kv.Job{Prefix: []byte("a:")}))
+	var failure error
+	if c.moveWith(SkipOthers, false, "a:", file{claim("a:{p}1", 1, 3, 0), claim("b:{p}1", 2, 3, 0)}) == nil {
+		failure = errors.New("the other show's places are free")
+	}
+	knownbug.Expect(t, "F185", failure)
 }

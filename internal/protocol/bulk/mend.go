@@ -103,7 +103,7 @@ func pastOf(all []kv.Closures) []kv.Closure {
 	for _, closures := range all {
 		for _, c := range slices.Concat(closures.List, closures.Past) {
 			if c.Stage > kv.ChangingKeys && c.Stage != kv.Withdrawn && !runs[c.Run].Stage.IsOver() {
-				runs[c.Run] = kv.Closure{Job: c.Job, Run: c.Run, Stage: c.Stage}
+				runs[c.Run] = kv.Closure{Job: c.Job, Run: c.Run, Stage: c.Stage, Done: min(c.Done, 1)}
 			}
 		}
 	}

@@ -73,10 +73,15 @@ func TestAnImportAsksAboutAClaimWhosePoolMayHaveEndedWithIt(t *testing.T) {
 	c.expectParking(t, kv.Sums{Capacity: 9, Sold: 2})
 }
 
-func TestSkipTakesAnAbsentPoolForEndedOnlyInTheClusterThatHasExportedIt(t *testing.T) {
-	c, export := newCluster(), file{claim("a:{p}1", 1, 3, 0), claim("b:{p}1", 2, 3, 0)}
-	c.expectRefusal(t, SkipOthers, "a:", export, `"b:{p}1"`, "absent here")
-	c.isSource = true
-	must(t, errors.Join(c.moveWith(SkipOthers, false, "a:", export), c.open("a:", false)))
-	c.expectParking(t, kv.Sums{Capacity: 3, Sold: 1})
+func TestSkipTakesAnAbsentPoolForEndedOnlyWhereItsShowHasBeen(t *testing.T) {
+	fresh, export, emptying := newCluster(), file{claim("a:{p}1", 1, 3, 0), claim("b:{p}1", 2, 3, 0)}, kv.Job{Prefix: []byte("a:")}
+	source, formerHome := newCluster(), newCluster()
+	source.isSource = true
+	formerHome.put("a:seat", "sold")
+	must(t, errors.Join(fresh.with(emptying, (*Command).Dismiss), formerHome.run(emptying)))
+	fresh.expectRefusal(t, SkipOthers, "a:", export, `"b:{p}1"`, "absent here")
+	for _, c := range []*cluster{source, formerHome.restored(), formerHome} {
+		must(t, errors.Join(c.moveWith(SkipOthers, false, "a:", export), c.open("a:", false)))
+		c.expectParking(t, kv.Sums{Capacity: 3, Sold: 1})
+	}
 }

@@ -95,7 +95,7 @@ func (s *Step) putInSharedPool(tx kv.Raw, held *kv.Closure, item *Item) error {
 	}
 	// A Write cannot tell its own pools from those that were here.
 	_, wasHere := tx.AllKeys().Get(pool)
-	isNew := isMade || !wasHere && !s.order.FromHere && s.order.Verb == Compare
+	isNew := isMade || !wasHere && !s.order.WasHere && s.order.Verb == Compare
 	switch skips := s.order.Others == SkipOthers && !s.isInside(item.Key); {
 	case item.Form == table.PoolForm || skips && !isNew:
 		return nil

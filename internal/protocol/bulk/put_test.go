@@ -122,7 +122,6 @@ func TestOnlyTheOperatorSaysWhatBecomesOfAnotherShowsMissingClaim(t *testing.T) 
 		// Whether b was only rehearsed here, or has been refunded, its claim is missing.
 		must(t, errors.Join(c.move("b:", both), c.open("b:", false), c.run(kv.Job{Prefix: []byte("b:")}), c.run(kv.Job{Prefix: []byte("a:")})))
 		c.expectRefusal(t, Ask, "a:", both, `"b:{p}1"`, "--other-claims")
-		c.isSource = true
 		for others, sold := range map[OtherClaims]int64{WriteOthers: 3, SkipOthers: 1} {
 			for stop, err := 1, errKilled; err != nil; stop++ {
 				c := c.copy()

@@ -69,7 +69,7 @@ type Command struct {
 	Items  File
 	Merge  bool
 	Others OtherClaims
-	// FromHere is set if this cluster has exported the Items. A pool of theirs that is absent has then ended here.
+	// FromHere is set if this cluster has exported the Items.
 	FromHere bool
 	// Again insists on a job that has been done before.
 	Again bool

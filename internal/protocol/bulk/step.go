@@ -33,7 +33,7 @@ type Order struct {
 	From         int         `json:",omitzero"`
 	Items, Pools []byte      `json:",omitzero"`
 	Others       OtherClaims `json:",omitzero"`
-	FromHere     bool        `json:",omitzero"`
+	WasHere      bool        `json:",omitzero"`
 }
 
 // A Verb is what an Order does.
@@ -209,7 +209,7 @@ func (s *Step) closeOrOpen(tx kv.Raw, held *kv.Closure) bool {
 	switch o := s.order; {
 	case o.Verb == Open:
 		s.List = slices.DeleteFunc(s.List, func(c kv.Closure) bool { return bytes.Equal(c.Prefix, o.Prefix) && c.Run <= o.Run })
-		s.remember(o.Run)
+		s.remember(o.Run, held != nil)
 	case o.Verb == Close && held != nil && o.Run == held.Run:
 		return true
 	case o.Verb == Close && o.Run > max(s.Ended, runOf(held)):
@@ -219,7 +219,7 @@ func (s *Step) closeOrOpen(tx kv.Raw, held *kv.Closure) bool {
 	case runOf(held) != o.Run || s.Ended != o.Ended || o.Stage != kv.ChangingKeys && obstacle(s.Closures, o.Job) != nil:
 		return held != nil && held.Run != o.Run && held.By == o.By && held.Is(o.Job) // An earlier try has applied.
 	case o.Stage == kv.Finished:
-		s.remember(uint64(tx.Version()))
+		s.remember(uint64(tx.Version()), false)
 	default:
 		s.take(held, uint64(tx.Version()))
 	}
@@ -229,11 +229,15 @@ func (s *Step) closeOrOpen(tx kv.Raw, held *kv.Closure) bool {
 }
 
 // remember notes that a run has ended. One that changed nothing matters only to runs that are stale, and those ask the home.
-func (s *Step) remember(run uint64) {
+func (s *Step) remember(run uint64, hasClosed bool) {
 	o := s.order
 	s.Ended = max(s.Ended, run)
 	if (o.Ensemble == Home || o.Stage != kv.Withdrawn) && !slices.ContainsFunc(s.Past, func(c kv.Closure) bool { return c.Run == run }) {
-		s.Past = newest(append(s.Past, kv.Closure{Job: o.Job, Run: run, Stage: o.Stage, By: o.By}), o.Ensemble)
+		past := kv.Closure{Job: o.Job, Run: run, Stage: o.Stage, By: o.By}
+		if hasClosed {
+			past.Done = 1
+		}
+		s.Past = newest(append(s.Past, past), o.Ensemble)
 	}
 }
 

@@ -75,7 +75,8 @@ type Closure struct {
 	Run uint64
 	// Stage is the job's only in the first ensemble. The others keep it so that they know when to let a replay in.
 	Stage Stage
-	// Done counts the items that an import has been through here, or the keys that a delete has removed.
+	// Done counts the items that an import has been through here, or the keys that a delete has removed. In the Past it is zero
+	// only for a delete that found no keys.
 	Done int
 	// TimersFrom is when the import's durations began here, or zero.
 	TimersFrom elapsed.Time

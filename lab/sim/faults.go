@@ -127,7 +127,9 @@ func (n *node) swapDisk(other disk, stale bool) bool {
 	n.disk, n.witnesses = other, n.w.witnessesOf(n, other)
 	n.mayRememberResume = n.w.resumeAfter != 0
 	for i := range n.peers {
-		n.peers[i].rolledBack = true
+		if known := &n.peers[i]; !known.rolledBack {
+			known.rolledBack, known.lastSoundVote = true, known.promised
+		}
 	}
 	if !n.w.tolerable() || n.w.withMajority && !n.w.willBeNoticed(n) {
 		n.disk, n.peers, n.mayRememberResume, n.witnesses = disk, peers, remembered, witnesses

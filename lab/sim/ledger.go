@@ -45,7 +45,9 @@ type peerLedger struct {
 	view quorum.Version
 	// rolledBack is set from the time that it is given an old disk until it is proven.
 	rolledBack bool
-	proof      proof
+	// lastSoundVote is what it had promised until then. That vote may still be on its way, and no witness can veto it.
+	lastSoundVote quorum.Epoch
+	proof         proof
 	// lastPromised is what it had promised after its last step.
 	lastPromised quorum.Epoch
 	// promisedProven is the highest epoch that it has told a candidate it promised while proven.

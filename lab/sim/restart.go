@@ -170,7 +170,7 @@ func (w *world) checkElection(leader *node, id quorum.EnsembleID, v quorum.View)
 	}
 	trusted := func(n *node) bool {
 		vetoes := func(o *node) bool { return v.Has(o.id) && !absent(o) && !o.peers[id+1].rolledBack }
-		vetoed := n.peers[id+1].rolledBack && !proven(n) && w.count(n.witnesses, vetoes) > 0
+		vetoed := n.peers[id+1].rolledBack && n.peers[id+1].lastSoundVote != epoch && !proven(n) && w.count(n.witnesses, vetoes) > 0
 		return !absent(n) && !vetoed && slices.Contains(n.peers[id+1].trusting, epoch)
 	}
 	for _, list := range [...]quorum.List{v.Old, newList(v)} {

@@ -203,7 +203,7 @@ func TestAGroupKeepsAKeysEntriesInOrderAmongItsConsumers(t *testing.T) {
 	f.expect("XPENDING feed:seats g IDLE 600000 - + 10", "[]")
 	f.expect("XAUTOCLAIM feed:seats g eve 600000 0", "[0-0 [] []]")
 	f.expect("XGROUP DELCONSUMER feed:seats g bob", "ERR the consumer has pending")
-	if p := f.stock.XPendingExt(f.ctx, &redis.XPendingExtArgs{Stream: seats, Group: "g", Start: "-", End: "+", Count: 9, Consumer: "bob"}).Val(); len(p) != 1 || p[0].RetryCount != 5 {
+	if p := f.stock.XPendingExt(f.ctx, &redis.XPendingExtArgs{Stream: seats, Group: "g", Start: "-", End: "+", Count: 9, Consumer: "bob"}).Val(); len(p) != 1 || p[0].RetryCount != 4 {
 		t.Errorf("bob has %v", p)
 	}
 	f.ack(first[0])

@@ -338,6 +338,39 @@ func TestAReleaseThatLeavesATimedRecordIsNeverRefused(t *testing.T) {
 	})
 }
 
+func TestALargeRequestPassesTheLimitExactlyIfItEndsMoreHoldsThanItMakes(t *testing.T) {
+	t.Parallel()
+	const ended = 10
+	for made, passes := range map[int]bool{ended - 1: true, ended: false} {
+		withHolds(t, "", func(s *story, _ func() int) {
+			s.limit(quota.Limits{Writes: 1})
+			_, unrefused := s.chain(chainHolds/ended, func(i int) (clauses string) {
+				for j := range ended {
+					if clauses += fmt.Sprintf(" IFEQ {a}%d held DEL {a}%[1]d", ended*i+j); j < made {
+						clauses += fmt.Sprintf(" SET {d}%d held PX 3600000", ended*i+j)
+					}
+				}
+				return clauses
+			})
+			s.require((unrefused == chainHolds/ended) == passes, "%d requests pass that end %d holds and make %d", unrefused, ended, made)
+		})
+	}
+}
+
+// A home of release 0.5 lets a request pass that only gives back, and has no other way to hear of a claim that shrinks.
+func TestAClaimThatShrinksPassesItsLimitUntilAnUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, upgrading(calm(4, 1)), 3, func(s *story, _ []*node) {
+		s.sellAs("ann", quota.Limits{Writes: 100_000})
+		for i := range chainHolds {
+			s.exchange(fmt.Sprintf("CAS.DO {a}r%d SET {a}%[1]d sold TAKE {a}pool {a}claim%[1]d 4 OF 1000", i))
+		}
+		s.limit(quota.Limits{Writes: 1})
+		applied, _ := s.chain(chainHolds, func(i int) string { return fmt.Sprintf("IFEQ {a}%d sold DEL {a}%[1]d RESIZE {a}claim%[1]d 3", i) })
+		s.require(applied == chainHolds, "only %d refunds have applied", applied)
+	})
+}
+
 // A leader of release 0.5 says that its slot ends a hold, but not that it confirms one. So any such request may be a payment.
 func TestEveryEndOfAHoldPassesItsLimitUntilAnUpgradeIsFinalized(t *testing.T) {
 	t.Parallel()

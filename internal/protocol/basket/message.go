@@ -329,8 +329,9 @@ type Vote struct {
 // Append encodes v.
 func (v *Vote) Append(b []byte) []byte {
 	b = v.Turn.append(v.Result.Append(codec.AppendBool(b, v.Busy)))
-	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, v.Stamps), v.Size), v.Copied)
-	b = append(codec.AppendBool(codec.AppendBool(b, v.Locked), v.Closes), byte(v.Effect))
+	flags, count := v.Effect.Split() // Only a look has a Size, and it has no Effect. So the two share a place.
+	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, v.Stamps), v.Size+count), v.Copied)
+	b = append(codec.AppendBool(codec.AppendBool(b, v.Locked), v.Closes), flags)
 	b = codec.AppendInt(codec.AppendBool(b, v.Watched), v.Lasts)
 	b = codec.AppendUint(codec.AppendInt(v.IfBlind.Append(codec.AppendBool(b, v.Conditional)), v.Spare), len(v.Left))
 	for _, left := range v.Left {
@@ -343,6 +344,9 @@ func readVote(r *codec.Reader) Vote {
 	const mostBytes = math.MaxInt / MaxSlots
 	v := Vote{r.Bool(), ReadResult(r), readTurn(r), r.Bytes(), r.UintUpTo(mostBytes), r.UintUpTo(mostBytes),
 		r.Bool(), r.Bool(), table.Effect(r.Byte()), r.Bool(), r.Int(), r.Bool(), ReadResult(r), r.Int()}
+	if v.Effect != 0 {
+		v.Effect, v.Size = table.EffectFrom(byte(v.Effect), v.Size), 0
+	}
 	for range r.UintUpTo(MaxClauses) {
 		v.Left = append(v.Left, r.Int())
 	}
@@ -408,7 +412,7 @@ type Decision struct {
 	Saving
 	Ticket Ticket
 	Result Result
-	// Closes is set if any Vote has it, and Effect joins theirs. Caller, unless zero, tells a gateway's callers apart.
+	// Closes is set if any Vote has it, and Effect joins theirs. Only its flags are sent. Caller, unless zero, tells a gateway's callers apart.
 	Closes bool
 	Effect table.Effect
 	Caller uint32

@@ -140,7 +140,7 @@ func (l *leadership) basis(at Instant) kv.Basis {
 		Committed: l.committed, Next: p.Mark.Seq + 1, Now: p.times(at), Horizon: l.expiry.horizon, CommittedHorizon: l.expiry.committedHorizon,
 		Generation: p.View.Generation, Led: led, Queue: l.marks.queueOrNil(), ErasuresSettled: l.lastErasure <= l.committed, LastResize: l.lastResize,
 		Standstill: &l.expiry.standstill, Tickets: &l.tickets, Cramped: p.env.AnyFull.Load(), Audience: l.audience(), LastLoss: p.env.LastLoss.Load(), Closed: l.closed,
-		SoldOut: at.Now < l.expiry.soldOutUntil}
+		SoldOut: at.Now < l.expiry.soldOutUntil, InUse: p.env.Gate.InUse()}
 }
 
 // start runs or refuses a request, or reports that it must stay parked.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
@@ -28,6 +29,8 @@ type Basis struct {
 	Led time.Duration
 	// LastLoss is the generation in which, as far as the node knows, any ensemble last gave up data, or zero.
 	LastLoss uint32
+	// InUse is the cluster's version.
+	InUse compat.Version
 	// Settled is set if every write so far is committed.
 	Settled bool
 	// ErasuresSettled is set if every delete is.

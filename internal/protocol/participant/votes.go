@@ -5,6 +5,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/marks"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -74,7 +75,10 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	for i := range tx.Changes() {
 		vote.Copied += len(tx.Changes()[i].Value)
 	}
-	if vote.Effect = tx.NotedEffect(); p.Terms.Conditional {
+	if vote.Effect = tx.NotedEffect(); parts.Basis().InUse < compat.V4 {
+		vote.Effect = vote.Effect.BeforeV4()
+	}
+	if p.Terms.Conditional {
 		tx.NoteEffect(table.EndsAHold) // It may, in another slot.
 	}
 	vote.Spare = int64(tx.SettleUp(p.Credit))

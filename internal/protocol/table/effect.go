@@ -1,9 +1,7 @@
 package table
 
-import "math"
-
 // Effect sums up what a request does to clients' keys, in one slot or in all. The coordinators of release 0.5 join those with |.
-type Effect uint8
+type Effect uint32
 
 const (
 	// EndsAHold is that of a confirm or a release.
@@ -16,8 +14,22 @@ const (
 	Settles
 )
 
-// The bits above those say by how many holds it leaves more, or else fewer. mostCounted stands for any more.
-const countShift, mostCounted = 5, 7
+// The bits above the first byte say by how many holds it leaves more, or else fewer.
+const countShift = 8
+
+// Split returns the Effect's flags, and that count.
+func (e Effect) Split() (flags byte, count int) { return byte(e), int(e >> countShift) }
+
+// EffectFrom is the reverse of Split.
+func EffectFrom(flags byte, count int) Effect { return Effect(flags) | Effect(count)<<countShift }
+
+// BeforeV4 returns what a home of release 0.5 takes for the same. That has no Settles, and counts a claim that shrinks as a delete.
+func (e Effect) BeforeV4() Effect {
+	if e&(Settles|EndsAHold) == Settles {
+		return e&^Settles | closesAKey
+	}
+	return e
+}
 
 // WindsDown reports whether the request only deletes, or else ends holds, whatever else it does, and leaves
 // fewer. Each such request uses up something that an earlier one has made, so they cannot go on for ever.
@@ -51,23 +63,20 @@ func (s *Effects) Add(old, change *Entry) {
 
 // Join counts all the changes of one slot.
 func (s *Effects) Join(e Effect) {
-	count := int(e >> countShift)
-	switch s.effect |= e & (1<<countShift - 1); {
-	case e&AddsHolds == 0:
+	flags, count := e.Split()
+	if s.effect |= Effect(flags); e&AddsHolds == 0 {
 		s.holds -= count
-	case count < mostCounted:
+	} else {
 		s.holds += count
-	default:
-		s.holds += math.MaxInt16
 	}
 }
 
 // Sum returns that of all the changes.
 func (s *Effects) Sum() Effect {
 	if s.holds < 0 {
-		return s.effect&^AddsHolds | Effect(min(-s.holds, mostCounted))<<countShift
+		return EffectFrom(byte(s.effect&^AddsHolds), -s.holds)
 	}
-	return s.effect | Effect(min(s.holds, mostCounted))<<countShift
+	return EffectFrom(byte(s.effect), s.holds)
 }
 
 // EffectOf returns that of some changes, which have yet to be applied.

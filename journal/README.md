@@ -54,7 +54,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [f25](f25-an-old-disk-condemns-good-ones.md), [f26](f26-old-disks-elect.md), [f27](f27-recover-trusts-an-old-disk.md), [f28](f28-recover-on-an-old-view.md), [f29](f29-newcomers-oust-on-an-old-view.md) | a false veto, and old disks and views that were trusted |
 | [g11](g11-a-machine-resumed-with-its-memory.md) | a machine that is resumed with its memory, and how the simulator makes one |
 | [f30](f30-hung-disks-have-no-veto.md), [f31](f31-a-verdict-releases-a-sale.md) | a limit, of neighbours whose disks hung; a trade-off, of a verdict that undoes a sale |
-| [f194](f194-two-seeds-that-fail.md) | two seeds of the simulator that still fail |
+| [f194](f194-two-seeds-that-fail.md) | two seeds of the simulator that failed |
 | [f170](f170-originals-counted-as-old.md), [f171](f171-resumed-from-before-a-restart.md) | two holes in those fixes: originals that were put back, and a snapshot from before a restart |
 | [k15-an-exact-fence](k15-an-exact-fence.md) | a fence without exceptions: built, timed and taken out again |
 | [f190](f190-a-zone-partly-declared-lost.md), [f193](f193-a-feed-added-after-a-restore.md) | a zone that was partly declared lost, and a feed that was added after a restore |
@@ -66,7 +66,9 @@ An "independent" check, review or audit was made by a language model that had no
 | [F65](f65-a-raised-limit-keeps-a-show-out.md) | after a fan's limit had been raised, a deleted show could not be imported |
 | [F66](f66-import-in-the-image.md) | `tutti import` failed in the shipped image |
 | [F68](f68-the-manuals-consumer.md) | one binary value stopped the manual's Python consumer for good |
-| [F71](f71-reading-pending-entries-again.md) | reading pending entries again was not counted (partly open) |
+| [F71](f71-reading-pending-entries-again.md) | deliveries of a feed's entries were not counted as in Redis |
+| [F45](f45-pending-entries-stalled-a-node.md), [F46 and F67](f46-fetches-without-a-bound.md), [F75](f75-sure-questions-waited.md) | what a feed's readers cost a node and a gateway, and reads over slow links |
+| [F201 and F202](f201-counts-and-refunds-in-a-vote.md) | large releases and partial refunds were refused at `--max-writes` |
 | [F85](f85-alerts-at-the-default-scrape.md) | a paging rule was blind at Prometheus's default scrape interval |
 | [F87 to F89](f87-losers-beside-busy-holders.md) | losers at a sold-out pool were not told while its holders paid, extended or shrank their claims |
 

@@ -10,4 +10,18 @@ An independent test found it. A pool had one show's prefix, and its only claim w
 
 **Cost.** Such a show needs the flag in an empty cluster too.
 
-**What stays open.** A wrong `skip` is not refused if such a pool lies outside the prefix and is absent, though the manual had said so. The pool looks the same after its last refund, when `skip` is right, and a refusal would leave no way to put a show back without undoing that refund. The manual now says which pools are refused, and `TestKnownF185AWrongSkipIsNotRefusedForAPoolThatTakesHadMade` shows the case.
+## A wrong `skip`
+
+The same test gave `skip` by mistake, in a new cluster, for an absent pool outside the prefix. The other show's places were then sold again. Such a pool looks the same after its last refund, when `skip` is right.
+
+| Option | What came of it |
+|---|---|
+| Always refuse. | Not built. No show could be put back without undoing its neighbours' refunds. |
+| Refuse unless this cluster has exported the file. | Built first. The test of [F161](f161-refunded-claims-came-back.md) then failed, since a show that had moved away and back was refused. |
+| **Refuse unless it has exported the file, or remembers a delete that found keys there.** | Chosen. A pool cannot have ended where its show has never been. A restore keeps that memory. |
+
+**Test.** `bulk.TestSkipTakesAnAbsentPoolForEndedOnlyWhereItsShowHasBeen`.
+
+**Cost.** If a show follows its neighbour to a new cluster, and one of their pools has ended there, it needs `write`.
+
+**What stays open.** Where the show has been, a wrong `skip` is still believed. The neighbour may have left, or never have come, and the keys are then just as after its refund. `bulk.TestKnownF185AWrongSkipIsNotRefusedWhereTheShowHasBeen` shows that.

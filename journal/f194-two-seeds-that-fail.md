@@ -9,4 +9,4 @@
 
 **Seed 6432** says that a leader was elected without a proven majority. The cluster has `--resume-with-majority`. Node 1 confirms its vote at 2.568 s, its disk is rolled back at 2.569 s, and the confirmation arrives at 2.570 s. `checkElection` then judges the voter by the disk that it has now, and not by the one with which it voted. The leader could not have known.
 
-**Not fixed.** The checker should note whether a voter's disk was old when it voted. That changes a fault test, so it needs a review of its own.
+**Fix of the checker.** It notes what a peer had promised when its disk went back, and expects no veto of that one vote. Every later vote is judged as before.

@@ -48,4 +48,4 @@ A vote's summary of its slot has five more of its eight bits in use. The coordin
 
 **Cost, and what is left.** A payment that deletes its one hold, sells under another key and leaves a timed receipt is the very shape of a move, and is now limited. A chain of confirms gets the limit once more at each node, and a generous burst (`sim.TestKnownF131AChainOfConfirmsBorrowsForWhatHoldsReserve`). One admitted request may still make many holds, each of which pays for an exempt request. An exact rule needs each hold to record whether the limit has admitted it.
 
-**Still open.** A third independent test found two more refusals. A vote counts only to seven, so a request that ends 20 holds and makes 7 is refused (F201). And a home of 0.5.0 does not know an upgraded leader's vote for a claim that shrinks, so 35 to 48 of 200 partial refunds were refused in a mixed cluster (F202).
+A third independent test found [two more refusals](f201-counts-and-refunds-in-a-vote.md).

@@ -36,8 +36,6 @@ func show(t *testing.T, env ...string) {
 	knownbug.Expect(t, bug, err)
 }
 
-func TestKnownF45(t *testing.T) { show(t) }
-func TestKnownF46(t *testing.T) { show(t) }
 func TestKnownF47(t *testing.T) { show(t) }
 func TestKnownF48(t *testing.T) { show(t) }
 func TestKnownF49(t *testing.T) { show(t) }
@@ -49,14 +47,10 @@ func TestKnownF55(t *testing.T) { show(t) }
 func TestKnownF56(t *testing.T) { show(t) }
 func TestKnownF57(t *testing.T) { show(t) }
 func TestKnownF65(t *testing.T) { show(t) }
-func TestKnownF67(t *testing.T) { show(t) }
 func TestKnownF69(t *testing.T) { show(t) }
 func TestKnownF70(t *testing.T) { show(t) }
-func TestKnownF71(t *testing.T) { show(t) }
-func TestKnownF72(t *testing.T) { show(t) }
 func TestKnownF73(t *testing.T) { show(t) }
 func TestKnownF74(t *testing.T) { show(t) }
-func TestKnownF75(t *testing.T) { show(t) }
 func TestKnownF76(t *testing.T) { show(t) }
 func TestKnownF77(t *testing.T) { show(t) }
 func TestKnownF78(t *testing.T) { show(t) }

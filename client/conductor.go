@@ -31,8 +31,7 @@ type conductor struct {
 	// machine is nil before the first step, and after the last.
 	machine *basket.Coordinator
 	// call is nil once it is done, which may be before the last step.
-	call    *Call
-	renewAt instant
+	call *Call
 	// underWay counts the steps, and trouble is why the last of those that matter to the call has failed.
 	underWay int
 	trouble  error
@@ -75,7 +74,7 @@ func (d *conductor) start(b *batch) {
 	r := d.call.named.request
 	r.Plenty, r.Ensembles, r.LastLoss = &b.client.conductors.plenty, len(*b.client.routes.Load()), b.client.home.lastLoss()
 	d.mu.Lock()
-	d.machine, d.renewAt = spareMachines.Get().(*basket.Coordinator), b.now+basket.RenewEvery
+	d.machine = spareMachines.Get().(*basket.Coordinator)
 	d.machine.Reset(r, seed, d.deadline-d.began)
 	b.client.conductors.add(d, b.now)
 	d.advance(b, (*basket.Coordinator).Start)
@@ -89,21 +88,16 @@ func (d *conductor) review(b *batch) {
 		d.mu.Unlock()
 		return
 	}
-	sequencer, isHold := call.named.sequencer, !call.keepsPlace
-	if b.now < d.renewAt {
-		d.mu.Unlock()
-	} else {
-		d.renewAt = max(d.renewAt+basket.RenewEvery, b.now+basket.RenewEvery/2)
-		d.client.conductors.queue.noteRenewal(d, b.now)
-		isStuck := d.client.meetsOutage(call.named.request, b.now, basket.RenewEvery/2)
-		if d.advance(b, (*basket.Coordinator).Renew); isStuck {
-			d.client.conductors.queue.leave(b, d, troubled)
-		} else if isHold && d.client.conductors.queue.sheds(d, b.now) {
-			d.shed.Store(true)
-			d.client.sweeper.noteCancel()
-		}
+	reviewer, isHold := call.named.reviewer, !call.keepsPlace
+	d.client.conductors.queue.noteRenewal(d, b.now)
+	isStuck := d.client.meetsOutage(call.named.request, b.now, basket.RenewEvery/2)
+	if d.advance(b, (*basket.Coordinator).Renew); isStuck {
+		d.client.conductors.queue.leave(b, d, troubled)
+	} else if isHold && d.client.conductors.queue.sheds(d, b.now) {
+		d.shed.Store(true)
+		d.client.sweeper.noteCancel()
 	}
-	if sequencer != nil && sequencer.Review() {
+	if reviewer != nil && reviewer.CallsOff() {
 		d.callOff()
 	}
 }
@@ -157,12 +151,8 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 		return
 	}
 	var sender Sender
-	var u Sequencer
-	var outlook basket.Outlook
 	if call != nil {
-		if sender, u = call.relay.Sender, call.named.sequencer; u != nil {
-			outlook = d.machine.Outlook()
-		}
+		sender = call.relay.Sender
 	}
 	for i := range steps {
 		d.metRival = d.metRival || steps[i].After > 0 || steps[i].Waits
@@ -177,21 +167,11 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 	}
 	d.mu.Unlock()
 
-	inform(u, &outlook)
-	var held *stepCall
-	lastHeld := &held
 	for i := range steps {
-		if s := d.callFor(&steps[i], call, sender, b.now); outlook.Holds(&steps[i]) {
-			*lastHeld, lastHeld = s, &s.nextHeld
-		} else {
-			s.start(b)
-		}
-	}
-	// The request that it waits for may need its pass.
-	if parks := held != nil && u.Admit(outlook, held.admit); ends || parks {
-		d.client.conductors.queue.leave(b, d, how)
+		d.callFor(&steps[i], call, sender, b.now).start(b)
 	}
 	if ends {
+		d.client.conductors.queue.leave(b, d, how)
 		call.finish(err)
 	}
 }

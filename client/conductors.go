@@ -33,7 +33,7 @@ type scheduled struct {
 func (cs *conductors) add(d *conductor, now instant) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	d.index, cs.all = len(cs.all), append(cs.all, scheduled{d, now + reviewSpansEvery})
+	d.index, cs.all = len(cs.all), append(cs.all, scheduled{d, now + basket.RenewEvery})
 	d.client.sweeper.wake()
 }
 
@@ -52,7 +52,7 @@ func (cs *conductors) sweep(b *batch) (busy bool) {
 	cs.mu.Lock()
 	for i := range cs.all {
 		if s := &cs.all[i]; s.reviewAt <= b.now {
-			s.reviewAt, due = max(s.reviewAt+reviewSpansEvery, b.now), append(due, s.conductor)
+			s.reviewAt, due = max(s.reviewAt+basket.RenewEvery, b.now+basket.RenewEvery/2), append(due, s.conductor)
 		}
 	}
 	busy = len(cs.all) > 0

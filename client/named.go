@@ -12,10 +12,10 @@ import (
 // named is what a call has if it names itself, or if its keys are in several slots.
 type named struct {
 	// request is set for kindSpan, and several too unless that is a CAS.DO.
-	request   *basket.Request
-	several   basket.Several
-	sequencer Sequencer
-	stages    *Stages
+	request  *basket.Request
+	several  basket.Several
+	reviewer Reviewer
+	stages   *Stages
 
 	// The rest is for any other. client is nil until it has been sent, and unknown until a copy has had that outcome.
 	doubt   admission.RetryState

@@ -14,9 +14,15 @@ type Span struct {
 	Group  int
 	Payer  uint32
 	Sender Sender
-	// Sequencer and Stages may be nil.
-	Sequencer Sequencer
-	Stages    *Stages
+	// Reviewer and Stages may be nil.
+	Reviewer Reviewer
+	Stages   *Stages
+}
+
+// Reviewer is asked from time to time about a Span that is slow.
+type Reviewer interface {
+	// CallsOff reports whether the call is to end as soon as its outcome is final. It must then not be used for another.
+	CallsOff() bool
 }
 
 // Span makes c a call that passes such a command on. Its result is Reply.
@@ -27,7 +33,7 @@ func (c *Call) Span(s Span) {
 	if request.Room = min(s.Room, basket.MaxRoom); s.Sender != nil {
 		request.Caller = s.Sender.Caller()
 	}
-	c.named = &named{request: &request, several: s.Several, sequencer: s.Sequencer, stages: s.Stages}
+	c.named = &named{request: &request, several: s.Several, reviewer: s.Reviewer, stages: s.Stages}
 	if s.Stages != nil {
 		s.Stages.counted = 0
 	}

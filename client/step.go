@@ -16,9 +16,6 @@ type stepCall struct {
 	// Step has no Args, which are in the Call.
 	basket.Step
 	Call
-	// nextHeld follows it in a round that waits for a Sequencer, and admit is its admitted.
-	nextHeld *stepCall
-	admit    func(yes bool)
 }
 
 var spareSteps sync.Pool
@@ -34,7 +31,7 @@ func (d *conductor) callFor(step *basket.Step, whole *Call, sender Sender, now i
 	s, reused := spareSteps.Get().(*stepCall)
 	if !reused {
 		s = new(stepCall)
-		s.step, s.admit, s.Done = s, s.admitted, func(*Call) { s.failed() }
+		s.step, s.Done = s, func(*Call) { s.failed() }
 	}
 	s.conductor, s.startedAt, s.Step = d, now, *step
 	s.Args = nil
@@ -69,7 +66,7 @@ func (s *stepCall) isCalledOff() bool {
 }
 
 func (s *stepCall) start(b *batch) {
-	switch s.startedAt = b.now; {
+	switch {
 	case s.isCancelled():
 		s.finish(timeout(ErrNotApplied, nil))
 	case s.After > 0:

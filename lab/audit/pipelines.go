@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	pipelineLength   = 16 // With more takes, one may get what a later release gives back.
+	pipelineLength   = 32
 	pipelineCapacity = 6
 )
 
@@ -47,26 +47,42 @@ func newPipeline() (baskets []piped, commands [][]string) {
 	return baskets, commands
 }
 
-// firstOutOfOrder plays the baskets in the order sent, up to the first whose outcome is unknown.
+// firstOutOfOrder plays the baskets in the order sent, up to the first whose outcome is unknown. Seats go in that order. A take may
+// also lose to later ones, though never for want of what an earlier release gives back.
 // It returns how many replies agreed, and the number of the one that did not, or -1.
 func firstOutOfOrder(baskets []piped, replies []any) (agreed, wrong int) {
-	holder, left := map[int]int{}, int64(pipelineCapacity)
+	isUnknown := func(n int) bool { return replies[n] == nil || codeOf(replies[n]) == "TIMEOUT" }
+	mayApply := func(n int) bool {
+		list, _ := replies[n].([]any)
+		return isUnknown(n) || len(list) > 0 && list[0] == int64(1)
+	}
+	holder, left, kept := map[int]int{}, int64(pipelineCapacity), int64(0)
 	for n, s := range baskets {
-		if replies[n] == nil || codeOf(replies[n]) == "TIMEOUT" {
+		if isUnknown(n) {
 			break
 		} else if code := codeOf(replies[n]); code == "NOTAPPLIED" || code == "CLUSTERDOWN" || code == "TRYAGAIN" || code == "GOODBYE" {
 			continue
 		}
+		leastLeft, keeps := left, s.amount
+		for i := n + 1; i < len(baskets); i++ {
+			if later := baskets[i]; mayApply(i) && !later.releases && later.seat != s.seat {
+				leastLeft -= later.amount
+			} else if mayApply(i) && later.releases && later.order == s.order {
+				keeps = 0
+			}
+		}
 		order, held := holder[s.seat]
-		due := !s.doomed && (s.releases && held && order == s.order || !s.releases && !held && s.amount <= left)
-		if list, ok := replies[n].([]any); !ok || (list[0] == int64(1)) != due {
+		seatAllows := !s.doomed && (s.releases && held && order == s.order || !s.releases && !held)
+		mayWin, mustWin := seatAllows && (s.releases || kept+keeps <= pipelineCapacity), seatAllows && (s.releases || s.amount <= leastLeft)
+		won := mayApply(n)
+		if _, ok := replies[n].([]any); !ok || won && !mayWin || !won && mustWin {
 			return agreed, n
 		}
-		if agreed++; due && s.releases {
+		if agreed++; won && s.releases {
 			delete(holder, s.seat)
 			left += s.amount
-		} else if due {
-			holder[s.seat], left = s.order, left-s.amount
+		} else if won {
+			holder[s.seat], left, kept = s.order, left-s.amount, kept+keeps
 		}
 	}
 	return agreed, -1

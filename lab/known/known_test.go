@@ -60,5 +60,4 @@ func TestKnownF82(t *testing.T) { show(t) }
 func TestKnownF84(t *testing.T) { show(t) }
 func TestKnownF86(t *testing.T) { show(t, "TUTTI_OLD="+devtest.Release(t, "0.3.0")) }
 
-func TestKnownF133(t *testing.T) { show(t) }
-func TestKnownK14(t *testing.T)  { show(t) }
+func TestKnownK14(t *testing.T) { show(t) }

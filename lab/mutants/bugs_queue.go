@@ -7,7 +7,7 @@ var queueBugs = []mutant{
 	{"queue-leaves-out-plain-requests", "a command of one slot must find a gap between the requests that mark its key",
 		[]edit{{"protocol/kv", "case isDone:", "case true:"}}},
 	{"queue-newcomers-go-first", "a request across slots is not ranked behind those that wait already",
-		[]edit{{"protocol/basket", "cmp.Or(c.rank, c.lastRank+1+c.request.Behind)", "cmp.Or(c.rank, 1)"}}},
+		[]edit{{"protocol/basket", "cmp.Or(c.rank, c.lastRank+1)", "cmp.Or(c.rank, 1)"}}},
 	{"queue-forgets-who-came-again", "the reads of one connection share a place, so new ones use up the turn of the oldest",
 		[]edit{{"protocol/kv", "waiterID{id: uint64(p.Place), slot: named}", "waiterID{slot: named}"}}},
 	{"queue-lets-writes-pass-a-read", "a read across slots never finds its keys unchanged",

@@ -39,6 +39,8 @@ func (m mutant) suite() string {
 		return "./internal/protocol/recorder"
 	case strings.HasPrefix(m.name, "bulk-"):
 		return "./internal/protocol/bulk"
+	case strings.HasPrefix(m.name, "sequence-"):
+		return "./internal/protocol/admission"
 	case pkg == "../client":
 		return "./client"
 	case pkg == "redis/lua":

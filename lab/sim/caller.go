@@ -200,15 +200,6 @@ type coordination struct {
 	failedAt, resumedAt time.Duration
 	// hampered is set once a step has met a faulty link.
 	hampered bool
-	// sequencer, unless nil, is as in the Go client.
-	sequencer sequencer
-}
-
-// sequencer is a client.Sequencer that calls nothing off.
-type sequencer interface {
-	Admit(o basket.Outlook, answer func(yes bool)) (parks bool)
-	HeldUp()
-	Reopens()
 }
 
 // excusedUntil returns when the time for freeing its keys begins, at the earliest, if a renewal arrives now.
@@ -233,16 +224,16 @@ func (co *coordination) noteResumption() {
 func (c *caller) coordinate(args command.Args, timeout time.Duration, done func(any, error)) *coordination {
 	request, several, err := basket.ParseAny(args)
 	c.w.require(err == nil, "%q cannot span slots: %v", args, err)
-	return c.conduct(request, several, nil, timeout, done)
+	return c.conduct(request, several, timeout, done)
 }
 
-func (c *caller) conduct(request *basket.Request, several basket.Several, sequencer sequencer, timeout time.Duration, done func(any, error)) *coordination {
+func (c *caller) conduct(request *basket.Request, several basket.Several, timeout time.Duration, done func(any, error)) *coordination {
 	w := c.w
 	request.Room, request.Plenty = basket.MaxRoom, &c.plenty
 	request.Ensembles, request.LastLoss = w.ensembles, c.pass.Generation
 	var seed [16]byte
 	binary.BigEndian.PutUint64(seed[8:], w.rand.Uint64())
-	co := &coordination{caller: c, machine: basket.NewCoordinator(request, seed, timeout), several: several, began: w.now, deadline: w.now + timeout, done: done, sequencer: sequencer}
+	co := &coordination{caller: c, machine: basket.NewCoordinator(request, seed, timeout), several: several, began: w.now, deadline: w.now + timeout, done: done}
 	co.proceed(co.machine.Start())
 	w.after(basket.RenewEvery, co.renew)
 	return co
@@ -279,38 +270,6 @@ func (co *coordination) proceed(steps []basket.Step) {
 	default:
 		co.end(co.several.Reply(&result), nil)
 	}
-	if co.sequencer != nil {
-		steps = co.holdBack(steps)
-	}
-	co.takeAll(steps)
-}
-
-// holdBack returns the steps that need not wait for the sequencer.
-func (co *coordination) holdBack(steps []basket.Step) []basket.Step {
-	o := co.machine.Outlook()
-	held := slices.DeleteFunc(slices.Clone(steps), func(s basket.Step) bool { return !o.Holds(&s) })
-	if o.HeldUp {
-		co.sequencer.HeldUp()
-	}
-	if o.Reopens {
-		co.sequencer.Reopens()
-	}
-	answer := func(yes bool) {
-		if yes {
-			co.takeAll(held)
-			return
-		}
-		for _, step := range held {
-			co.w.after(0, func() { co.proceed(co.machine.Handle(step, basket.Reply{Fate: basket.NotApplied}, co.w.now-co.began)) })
-		}
-	}
-	if len(held) > 0 {
-		co.sequencer.Admit(o, answer)
-	}
-	return slices.DeleteFunc(slices.Clone(steps), func(s basket.Step) bool { return o.Holds(&s) })
-}
-
-func (co *coordination) takeAll(steps []basket.Step) {
 	for _, step := range steps {
 		if late := co.suffer(step); !co.dead {
 			co.take(step, step.After+late+max(co.thawsAt-co.w.now, 0))

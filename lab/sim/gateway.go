@@ -189,8 +189,8 @@ func (g *gateway) mayStart(c *convoy) bool {
 		return true
 	}
 	p.Wake = func() { g.advance(c) }
-	starts, wakes := p.Start()
-	if wakes.Run(); starts {
+	_, starts := p.Start()
+	if starts {
 		c.answered = max(c.answered, p.Answered().Sub(g.instant(0)))
 	}
 	return starts

@@ -132,7 +132,8 @@ func (g *gateway) checkPassing(first, second *piped) {
 		overlap := first.request != nil && second.request != nil && !meet(all(first), second.writes, 0) && !meet(first.writes, all(second), 0) &&
 			first.isWrite() && second.isWrite()
 		sharesKey := meet(slices.Concat(all(first), first.frees), slices.Concat(all(second), second.frees), 0)
-		takeAndRelease := len(first.takes) > 0 && len(second.frees) > 0 && first.request != nil
+		takesBeside := func(p, release *piped) bool { return len(p.takes) > 0 && p.request != nil && len(release.frees) > 0 }
+		takeAndRelease := takesBeside(first, second) || takesBeside(second, first)
 		inOrder := first.request == nil && second.request == nil && sharesSlot || sharesKey && !overlap && !takeAndRelease
 		g.require(first.id < second.id || !inOrder, "%v overtakes %v", first, second)
 	case sharesSlot && second.isWrite() && second.from.hangsUp <= first.arrived:

@@ -16,10 +16,11 @@ import (
 )
 
 // One connection's pipeline of orders goes through an admission.Sequence and real coordinators to a real cluster. Its results
-// must be those of a model that runs them one at a time, with at most one write of a rival somewhere in between.
+// must be those of a model that runs them one at a time, with at most one write of a rival somewhere in between. Only
+// baskets that are under way together have leeway, at the pools and the checks that they share.
 func TestPipelines(t *testing.T) {
-	playSeeds(t, runPipeline, "TracePipeline", 3000, []string{"basket waits to mark", "basket waits to refuse", "basket gives way",
-		"basket waits with its marks", "basket checks again", "basket that was passed gives up", "pipeline loses a leader"})
+	playSeeds(t, runPipeline, "TracePipeline", 3000, []string{"basket is refused beside its rivals", "basket waits for its rivals",
+		"basket waits for an earlier delete", "basket wins beside an earlier delete", "pipeline loses a leader"})
 }
 
 func TestTracePipeline(t *testing.T) { replay(t, runPipeline) }
@@ -33,8 +34,6 @@ type pipeline struct {
 	rival    *pipedOrder
 	faults   bool
 	releases bool
-	// prompt is set if the gateway is never late.
-	prompt bool
 }
 
 type pipedOrder struct {
@@ -43,12 +42,8 @@ type pipedOrder struct {
 	// request is nil for a command of one slot.
 	request *basket.Request
 	place   admission.Place
-	outlook basket.Outlook
-	// answer is nil unless it waits for a verdict.
-	answer  func(bool)
-	verdict admission.Verdict
-	// decisions counts those that it has been let send. A handover of its home turns one down.
-	decisions int
+	// precedence is that of its last try.
+	precedence basket.Precedence
 	// result is empty until it is over.
 	result string
 	// sent and over are when it joined and left. Then is called after that, unless it is nil.
@@ -95,13 +90,10 @@ func (p *pipeline) planFaults() {
 	}
 }
 
-// planOrders keeps the takes within a Crowd if anything is released.
 func (p *pipeline) planOrders() {
 	releases, singles, guarded := p.chance(0.5), p.chance(0.3), p.chance(0.6)
-	seats, gap, length := pick(p.rand, 8, 60, 10000), pick(p.rand, 0, p.latency, p.roundTrips(1)/4), 4*admission.Crowd
-	if p.releases = releases; releases {
-		length = 2 * admission.Crowd
-	}
+	seats, gap, length := pick(p.rand, 1, 8, 60, 10000), pick(p.rand, 0, p.latency, p.roundTrips(1)/4), pick(p.rand, 16, 64)
+	p.releases = releases
 	var due time.Duration
 	var holds [][]string
 	for i := range length {
@@ -114,7 +106,7 @@ func (p *pipeline) planOrders() {
 			if p.rival == nil && p.chance(0.3) {
 				line = pick(p.rand, "SET {show}state open", "SET {show}state shut", "POOL.SET {show}pool 30")
 			}
-		case releases && len(holds) > 0 && (p.chance(0.4) || len(holds) == admission.Crowd):
+		case releases && len(holds) > 0 && p.chance(0.4):
 			h := pick(p.rand, holds...)
 			line = fmt.Sprintf("CAS.DO request%d IFEQ %s %s DEL %[2]s DEL %[4]s DEL %s", i, h[0], h[1], h[2], h[3])
 		case releases && len(holds) > 0 && p.chance(0.2):
@@ -167,8 +159,6 @@ func (o *pipedOrder) resume() {
 	const timeout = 10 * time.Second
 	isAheadInLine := func(other *pipedOrder) bool { return other.request == nil && other.result == "" }
 	switch {
-	case o.answer != nil:
-		o.ask(true)
 	case o.request == nil && slices.ContainsFunc(o.orders[:slices.Index(o.orders, o)], isAheadInLine):
 		o.after(o.latency, o.resume)
 	case !o.start():
@@ -176,88 +166,39 @@ func (o *pipedOrder) resume() {
 		o.caller.do(o.words, timeout, o.ended)
 	default:
 		request, several, _ := basket.ParseAny(o.args())
-		request.Behind, o.verdict = o.place.Behind(), admission.Send
-		request.Waited = o.now - o.sent
-		o.caller.conduct(request, several, o, timeout, o.ended)
-		o.after(o.slowAfter(), o.HeldUp)
+		request.Precedence, request.Waited = o.precedence, o.now-o.sent
+		o.caller.conduct(request, several, timeout, o.ended)
 	}
 }
 
-// slowAfter returns when a gateway lets later baskets mark before one that has started.
-func (p *pipeline) slowAfter() time.Duration {
-	if p.prompt {
-		return 25 * ms
-	}
-	return p.upTo(p.roundTrips(8))
-}
-
-func (o *pipedOrder) start() bool {
-	starts, wakes := o.place.Start()
-	wakes.Run()
+func (o *pipedOrder) start() (starts bool) {
+	o.precedence, starts = o.place.Start()
 	return starts
-}
-
-// Admit implements sequencer. It is at times late, as a gateway's goroutine may be.
-func (o *pipedOrder) Admit(outlook basket.Outlook, answer func(bool)) bool {
-	o.outlook, o.answer = outlook, answer
-	if !o.prompt && o.chance(0.05) {
-		o.after(o.upTo(o.roundTrips(2)), func() { o.ask(false) })
-	} else {
-		o.ask(false)
-	}
-	return o.answer != nil
-}
-
-// Reopens implements sequencer.
-func (o *pipedOrder) Reopens() { o.place.Reopen().Run() }
-
-// HeldUp implements sequencer.
-func (o *pipedOrder) HeldUp() { o.place.Yield().Run() }
-
-func (o *pipedOrder) ask(isRepeat bool) {
-	verdict, wakes := o.place.Ask(o.outlook, isRepeat)
-	o.say(nil, "%s has verdict %d on %+v", o.words[1], verdict, o.outlook)
-	refuses := o.outlook.Intent == basket.Refusing
-	switch {
-	case verdict == admission.Wait && o.outlook.Intent == basket.Committing:
-		o.reach("basket waits with its marks")
-		return
-	case verdict == admission.Wait || verdict == admission.Park:
-		o.reach(map[bool]string{false: "basket waits to mark", true: "basket waits to refuse"}[refuses])
-		wakes.Run()
-		return
-	case verdict == admission.Restart:
-		o.reach(map[bool]string{false: "basket gives way", true: "basket checks again"}[refuses])
-	case verdict == admission.GiveUp:
-		o.reach("basket that was passed gives up")
-	case o.outlook.Intent != basket.Marking:
-		o.decisions++
-	}
-	answer := o.answer
-	o.answer, o.verdict = nil, verdict
-	if answer(verdict == admission.Send); verdict == admission.Send && o.outlook.Intent == basket.Marking {
-		o.HeldUp()
-	}
-	wakes.Run()
 }
 
 func (o *pipedOrder) ended(reply any, err error) {
 	switch {
 	case errors.Is(err, client.ErrUnknown) && o.request != nil:
 		o.caller.do([]string{"CAS.CANCEL", o.words[1]}, time.Minute, func(reply any, err error) {
-			if o.verdict = admission.Send; reply == nil && err == nil {
+			if o.precedence = (basket.Precedence{}); reply == nil && err == nil {
 				err = client.ErrNotApplied
 			}
 			o.ended(reply, err)
 		})
 		return
-	case o.verdict == admission.Restart:
+	case errors.Is(err, client.ErrNotApplied) && o.precedence != basket.Precedence{}:
+		o.reach(map[bool]string{false: "basket waits for an earlier delete", true: "basket waits for its rivals"}[o.precedence.OnlyRefusal])
+		o.place.Postpone()
 		o.resume()
 		return
 	}
-	o.note(reply, err)
+	if o.note(reply, err); o.precedence.OnlyRefusal {
+		o.reach("basket is refused beside its rivals")
+	} else if o.precedence.AfterDelete && o.result == "won" {
+		o.reach("basket wins beside an earlier delete")
+	}
 	o.sequence.Leave(&o.place, 0).Run()
-	if o.over = o.now; o.then != nil {
+	if o.then != nil {
 		o.then(o)
 	}
 }
@@ -265,9 +206,10 @@ func (o *pipedOrder) ended(reply any, err error) {
 // note puts a reply in the form that the model gives.
 func (o *pipedOrder) note(reply any, err error) {
 	list, _ := reply.([]any)
+	o.over = o.now
 	switch verb := o.words[0]; {
 	case errors.Is(err, client.ErrNotApplied):
-		o.require(o.faults || o.verdict == admission.GiveUp && (o.rival != nil || o.decisions > 0), "%v fails, and nothing is wrong", o)
+		o.require(o.faults, "%v fails, and nothing is wrong", o)
 		o.result = unapplied
 	case err != nil:
 		o.require(o.faults && errors.Is(err, client.ErrUnknown), "%v gets %v", o, err)
@@ -284,24 +226,102 @@ func (p *pipeline) compare(before []string) {
 	if slices.ContainsFunc(p.orders, func(o *pipedOrder) bool { return o.result == "unknown" }) {
 		return // Only a command of one slot stays so.
 	}
-	var furthest *pipedOrder
+	furthest := 0
 	for at := range len(p.orders) + 1 {
-		all := p.orders
-		// A take may apply before an earlier release, so a rival can find too few where the order sent would leave enough.
-		if p.rival != nil && !(p.releases && p.rival.result == "<nil>") {
-			all = slices.Insert(slices.Clone(all), at, p.rival)
-		}
-		m := newSerialModel()
-		for _, line := range before {
-			m.run(strings.Fields(line))
-		}
-		wrong := slices.IndexFunc(all, func(o *pipedOrder) bool { return o.result != unapplied && !slices.Contains(m.run(o.words), o.result) })
+		wrong := p.firstWrong(before, at)
 		if wrong < 0 {
 			return
 		}
-		if slices.Index(p.orders, all[wrong]) >= slices.Index(p.orders, furthest) {
-			furthest = all[wrong]
+		if furthest = max(furthest, wrong); p.rival == nil {
+			break
 		}
 	}
-	p.fail("no serial order gives %v\nafter %q, with the rival %v\nin %v", furthest, before, p.rival, p.orders)
+	p.fail("no order gives %v\nafter %q, with the rival %v\nin %v", p.orders[furthest], before, p.rival, p.orders)
+}
+
+// firstWrong returns the index of an order, or -1. Baskets after the rival need not see its write, until some other command has.
+func (p *pipeline) firstWrong(before []string, rivalAt int) int {
+	with, without, mayMiss := newSerialModel(before), newSerialModel(before), p.rival != nil
+	for i, o := range p.orders {
+		if i == rivalAt && p.rival != nil {
+			// Among releases, a rival can find what no order of the pipeline would leave.
+			if !p.releases && !slices.Contains(with.results(p.rival.words, nil), p.rival.result) {
+				return i
+			}
+			with.apply(p.rival.words, p.rival.result)
+		}
+		if o.result == unapplied {
+			continue
+		}
+		seen, missed := slices.Contains(with.results(o.words, p.leeway(i)), o.result), slices.Contains(without.results(o.words, p.leeway(i)), o.result)
+		if !seen && !(missed && mayMiss && o.isBasket() && o.sent <= p.rival.over) {
+			return i
+		}
+		mayMiss = mayMiss && (missed || o.isBasket())
+		with.apply(o.words, o.result)
+		without.apply(o.words, o.result)
+	}
+	return -1
+}
+
+func (o *pipedOrder) isBasket() bool { return o.request != nil && o.words[0] == "CAS.DO" }
+
+// leeway returns how much less and more of a pool a basket may find taken than the order sent would have it. It may miss the takes of
+// earlier baskets, and see the takes and the releases of later ones. It never misses an earlier release.
+func (p *pipeline) leeway(at int) func(pool string, takes bool) (less, more int) {
+	o := p.orders[at]
+	return func(pool string, takes bool) (less, more int) {
+		for _, step := range []int{-1, 1} {
+			for i := at + step; o.isBasket() && i >= 0 && i < len(p.orders); i += step {
+				other := p.orders[i]
+				taken := other.takenFrom(pool)
+				if slices.Contains(other.words, pool) && (!other.isBasket() || (taken > 0) != takes) {
+					break // No take passes it, and it passes none.
+				}
+				isBeside := other.sent <= o.over && o.sent <= other.over && !o.writesKeyOf(other)
+				switch {
+				case !isBeside || other.result != "won":
+				case step < 0:
+					less += taken
+				default:
+					more += taken
+				}
+			}
+		}
+		for _, later := range p.orders[at+1:] {
+			if o.isBasket() && later.result == "won" && later.sent <= o.over && !o.writesKeyOf(later) {
+				less += later.givenTo(pool)
+			}
+		}
+		return less, more
+	}
+}
+
+func (o *pipedOrder) takenFrom(pool string) int {
+	for i, word := range o.words {
+		if word == "TAKE" && o.words[i+1] == pool {
+			return atoi(o.words[i+3])
+		}
+	}
+	return 0
+}
+
+func (o *pipedOrder) givenTo(pool string) (amount int) {
+	for _, hold := range o.orders {
+		for i, word := range hold.words {
+			if word == "TAKE" && hold.words[i+1] == pool && o.deletes(hold.words[i+2]) {
+				amount += atoi(hold.words[i+3])
+			}
+		}
+	}
+	return amount
+}
+
+func (o *pipedOrder) deletes(key string) bool {
+	return slices.Contains(o.words, "DEL") && slices.Contains(o.words, key)
+}
+
+// writesKeyOf reports whether two orders are for one seat.
+func (o *pipedOrder) writesKeyOf(other *pipedOrder) bool {
+	return slices.ContainsFunc(o.words, func(word string) bool { return strings.HasPrefix(word, "{row") && slices.Contains(other.words, word) })
 }

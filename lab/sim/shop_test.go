@@ -25,7 +25,7 @@ func TestAShopOnOneConnection(t *testing.T) {
 	p.ensembles, p.syncTime, p.latency = 64, 2*ms, ms/4
 	tell(t, p, func(s *story) {
 		s.settle()
-		shop := &shop{pipeline: &pipeline{story: s, prompt: true, caller: &caller{w: s.world, pass: replaying, findsRoom: true}}}
+		shop := &shop{pipeline: &pipeline{story: s, caller: &caller{w: s.world, pass: replaying, findsRoom: true}}}
 		before, after := shop.sell(8000, *shopRate)
 		t.Logf("the p99 is %v before the hottest show sells out, and %v after", before, after)
 		s.require(before < 6*commit && after < 40*commit, "the p99 is %v before the hottest show sells out, and %v after", before, after)
@@ -41,7 +41,7 @@ func TestHoldsThatEndComeBackTogetherForOneConnection(t *testing.T) {
 	p.ensembles, p.syncTime, p.latency, p.lease = 64, commit, ms/4, admin.DefaultLease
 	tell(t, p, func(s *story) {
 		s.settle()
-		shop := &shop{pipeline: &pipeline{story: s, prompt: true, faults: true, caller: &caller{w: s.world, pass: replaying, findsRoom: true, patience: 200 * ms}}}
+		shop := &shop{pipeline: &pipeline{story: s, faults: true, caller: &caller{w: s.world, pass: replaying, findsRoom: true, patience: 200 * ms}}}
 		var poll func()
 		poll = func() {
 			if len(shop.orders) < 4800 {
@@ -66,9 +66,9 @@ func TestKnownL90PipelinedOrdersFallBehindAtADistantSoldOutPool(t *testing.T) {
 	tell(t, p, func(s *story) {
 		s.settle()
 		gateway := &caller{w: s.world, pass: replaying, findsRoom: true, patience: 200 * ms}
-		connect := func() *pipeline { return &pipeline{story: s, prompt: true, faults: true, caller: gateway} }
+		connect := func() *pipeline { return &pipeline{story: s, faults: true, caller: gateway} }
 		shop := &shop{pipeline: connect(), others: []*pipeline{connect(), connect()}}
-		if _, after := shop.sell(4800, 600); after > 2*time.Second {
+		if _, after := shop.sell(4800, 600); after > 4*p.syncTime {
 			failure = fmt.Errorf("the p99 is %v after the hottest show sells out", after)
 		}
 	})

@@ -126,7 +126,7 @@ func TestATakeGetsTheUnitOfAHoldThatWasDueWhenItsRequestCame(t *testing.T) {
 			request, several, _ := basket.ParseAny(wordsOf("CAS.DO {a}r TAKE {b}pool {b}new 1"))
 			request.Waited = waited
 			c := &caller{w: s.world}
-			c.conduct(request, several, nil, gatewaysPatience, func(reply any, err error) {
+			c.conduct(request, several, gatewaysPatience, func(reply any, err error) {
 				s.require(err == nil && wins == (reply.([]any)[0] == int64(1)), "a take that has waited for %v gets %v, %v", waited, reply, err)
 			})
 			s.await("it is answered", func() bool { return c.underWay == 0 })

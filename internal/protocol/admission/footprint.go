@@ -14,6 +14,8 @@ type Access uint8
 
 const (
 	Reads Access = iota
+	// Glances is an approximate read of a pool, which need not show requests across slots.
+	Glances
 	// ReadsSlot is for what depends on keys that it does not name: a script, a scan, or the sums of a pool.
 	ReadsSlot
 	// Sets is a write that cannot end a claim.
@@ -127,6 +129,7 @@ var conflicts = [...]struct {
 	ofSlot, follows []class
 }{
 	Reads:      {noClass, nil, changesOfKey},
+	Glances:    {noClass, nil, []class{writesOfKey, takesOfKey, promptInSlot}},
 	ReadsSlot:  {noClass, nil, []class{promptInSlot}},
 	Sets:       {writesOfKey, []class{promptInSlot}, changesOfKey},
 	Writes:     {writesOfKey, []class{releasesInSlot, promptInSlot}, changesOfKey},

@@ -11,11 +11,11 @@ import (
 // Sequence orders one connection's requests across slots by key, among themselves and with its other commands. Those others need
 // a Place only while it Has their slot. They are never ordered against each other here, since an Order does that.
 //
-// A command starts when the earlier ones that conflict with it have left, or are sure to be refused. Two baskets do not conflict by making the same
-// check, or by taking from one pool. They overlap, and overlap.go says how each still gets the result of the order sent.
+// A command starts when the earlier ones that conflict with it have left. Two baskets do not conflict by making the same check, or by
+// taking from one pool: those are concurrent, as if they had come on different connections. A basket may also start beside earlier
+// commands that could change only some of its outcomes, with a basket.Precedence that forbids those.
 //
-// A command waits only for earlier ones. While it has marks, it waits only for those that are marking, and stops if one of them is held up. Calls must not overlap. Those that return Wakes
-// have ended the waits of those places, and the caller must run them.
+// A command waits only for earlier ones, and only before it starts. Calls must not overlap.
 type Sequence struct {
 	// lanes has the stakes of each slot, in the order of their places. None is empty.
 	lanes  map[uint16]*lane
@@ -37,38 +37,16 @@ type Place struct {
 	room      [6]stretch
 	// spans is set for a request across slots, and isBasket if that is a CAS.DO.
 	spans, isBasket bool
-	phase           phase
-	// yields is set once later baskets need not let it mark first.
-	yields bool
-	// relied is set if later baskets may rely on how it has been settled, so that it must not end otherwise. There are none unless isFollowed
-	// is set, by a later command of one of its slots.
-	relied, isFollowed bool
-	// awaitsRefusal is set while it waits to save one.
-	awaitsRefusal bool
-	// refusedBy is the clause of the refusal that it has been let save, or zero, and refusedWith is its error.
-	refusedBy   int
-	refusedWith string
-	// behind counts the earlier takes from its busiest pool that were unsettled when it started.
-	behind uint64
-	// isClear is set once no earlier command conflicts with it, or is too far ahead. That cannot change.
+	// isClear is set once no earlier command bears on it. That cannot change.
 	isClear bool
-	// sleepers are waiting for it to change, and heirs for it to leave. ahead is the last place of which it was a sleeper.
-	sleepers, heirs []*Place
-	ahead           *Place
+	// postponed counts the tries that its Precedence has ended. hasTried is set if it has waited for no rival since the last.
+	postponed int
+	hasTried  bool
+	// heirs are waiting for it to leave.
+	heirs []*Place
 }
 
-type phase uint8
-
-const (
-	unstarted phase = iota
-	running
-	// marking lasts from when it is let mark until it is settled, or finds that it cannot be yet.
-	marking
-	committing
-	refusing
-)
-
-// Wakes is the commands that must ask again.
+// Wakes is the commands whose waits a call has ended. Its caller must run them.
 type Wakes []*Place
 
 // Run wakes them in order. It must not be called under a lock that they need.
@@ -114,9 +92,6 @@ func (s *Sequence) add(p *Place, slot uint16, st stake) {
 			l = newLane(slot)
 			s.lanes[slot], s.grown = l, s.grown || len(s.lanes) > fewLanes
 		}
-		if len(l.stakes) > 0 {
-			l.stakes[len(l.stakes)-1].place.isFollowed = true
-		}
 		at, p.stretches = len(p.stretches), append(p.stretches, stretch{lane: l, from: len(l.stakes)})
 	}
 	own := &p.stretches[at]
@@ -129,164 +104,104 @@ func (s *Sequence) add(p *Place, slot uint16, st stake) {
 	own.length++
 }
 
-// stakes yields each of a place's, with its neighbours.
-func (p *Place) stakes(yield func(*stake, neighbours) bool) {
-	for i := range p.stretches {
-		l := p.stretches[i].lane
-		from, to := p.stretches[i].find(p)
-		for i := from; i < to; i++ {
-			if !yield(&l.stakes[i], neighbours{l, from, to}) {
-				return
-			}
-		}
-	}
-}
-
-// mostAhead is how many stakes may be ahead of a command that starts. That is as many orders as may wait at a pool's leader,
-// and two waves of a busy sale. Every change here has to look at them all.
+// mostAhead is how many stakes may be ahead of a request across slots that starts. That is as many orders as may wait at a pool's leader.
 const mostAhead = 2 * basket.LongestLine
 
-// mustLeave returns an earlier place that must leave before a command starts, or nil.
-func (p *Place) mustLeave() *Place {
-	if ahead := p.conflict(); ahead != nil {
-		return ahead
-	}
-	for st, others := range p.stakes {
-		if ahead := st.releaseToFollow(others); ahead != nil {
-			return ahead
-		}
-	}
-	return nil
-}
+// ahead is the earlier places that bear on one. Any may be nil, and the others are not looked for if one bars it.
+type ahead struct{ barring, freeing, firstRival, lastRival *Place }
 
-func (p *Place) conflict() *Place {
-	if p.isClear {
-		return nil
-	}
-	for i := range p.stretches {
-		if from, _ := p.stretches[i].find(p); from > mostAhead && p.spans {
-			return p.stretches[i].lane.stakes[from-mostAhead-1].place
+// lookAhead finds the nearest of each kind. Waiting for that one wakes few commands at a time.
+func (p *Place) lookAhead() (a ahead) {
+	for i := 0; i < len(p.stretches) && !p.isClear; i++ {
+		earlier, own := p.stretches[i].split(p)
+		if len(earlier) > mostAhead && p.spans {
+			return ahead{barring: earlier[len(earlier)-mostAhead-1].place}
 		}
-	}
-	for st, others := range p.stakes {
-		for i := others.from - 1; i >= 0; i-- {
-			if earlier := &others.lane.stakes[i]; st.mayConflictWith(earlier) && st.conflictsWith(earlier) {
-				return earlier.place
+		for j := len(earlier) - 1; j >= 0; j-- {
+			for k := range own {
+				if e := &earlier[j]; e.mayBearOn(&own[k]) && a.note(e.place, e.bearingOn(&own[k])) {
+					return a
+				}
 			}
 		}
 	}
-	p.isClear = true
-	return nil
+	p.isClear = a == ahead{}
+	return a
 }
 
-// mustSettle returns an earlier place that must be settled before a command starts, or nil.
-func (p *Place) mustSettle() *Place {
-	for st, others := range p.stakes {
-		if ahead := st.basketToFollow(others); ahead != nil {
-			return ahead
+func (a *ahead) note(earlier *Place, b bearing) (isBarred bool) {
+	switch b {
+	case bars:
+		a.barring = earlier
+	case frees:
+		a.freeing = cmp.Or(a.freeing, earlier)
+	case rivals:
+		if a.lastRival = cmp.Or(a.lastRival, earlier); a.firstRival == nil || earlier.number < a.firstRival.number {
+			a.firstRival = earlier
 		}
 	}
-	return nil
+	return b == bars
 }
 
 // MayStart reports whether a command of one slot may be sent, or be sent again.
-func (p *Place) MayStart() bool { return p.mustLeave() == nil && p.mustSettle() == nil }
+func (p *Place) MayStart() bool { return p.lookAhead().barring == nil }
+
+// mostPostponed bounds the tries that a basket makes beside its rivals. After those it waits for them all.
+const mostPostponed = 4
 
 // Start reports that of any command. If not, the command is woken later.
-func (p *Place) Start() (starts bool, _ Wakes) {
-	wakes := p.Reopen() // Its last try may have ended without a verdict.
-	if p.outwaits(p.mustLeave()) || p.sleepsOn(p.mustSettle()) {
-		return false, wakes
+//
+// A basket with several rivals ahead is tried beside them, and again when the first has left. So a crowd that wants one seat is refused together.
+func (p *Place) Start() (_ basket.Precedence, starts bool) {
+	a := p.lookAhead()
+	awaited := a.barring
+	switch {
+	case awaited != nil:
+	case a.freeing != nil && p.postponed > 0:
+		awaited = a.freeing
+	case p.postponed >= mostPostponed:
+		awaited = a.lastRival
+	case p.hasTried || a.firstRival == a.lastRival:
+		awaited, p.hasTried = a.firstRival, false
 	}
-	for st, others := range p.stakes {
-		if st.mustPark(others) {
-			others.lane.park(p)
-			return false, wakes
-		}
+	if awaited != nil {
+		awaited.heirs = append(awaited.heirs, p)
 	}
-	p.phase, p.behind = running, 0
-	for st, others := range p.stakes {
-		st.mayPass, st.mayFail, st.sawRelease, st.least, st.startedLate = false, false, false, unknownLeft, st.passed
-		p.behind, wakes = max(p.behind, st.rivalsAhead(others)), st.beginBurst(others, wakes)
-		st.passClaims(others)
-	}
-	return true, wakes
+	return basket.Precedence{OnlyRefusal: a.firstRival != nil, AfterDelete: a.freeing != nil}, awaited == nil
 }
+
+// Postpone comes before the next Start of a basket that had a Precedence, and has not applied.
+func (p *Place) Postpone() { p.postponed, p.hasTried = p.postponed+1, true }
 
 // Answered returns from when the time of a command that has waited starts afresh, or zero. Time that it spends behind
 // commands which are being served is not held against it.
 func (p *Place) Answered() (latest mono.Time) {
-	for st := range p.stakes {
-		latest = max(latest, st.answered)
+	for i := range p.stretches {
+		_, own := p.stretches[i].split(p)
+		latest = max(latest, own[0].answered)
 	}
 	return latest
 }
 
-// Behind is for the Request of a basket that has just started.
-func (p *Place) Behind() uint64 { return p.behind }
-
-func (p *Place) outwaits(ahead *Place) bool {
-	if ahead != nil {
-		ahead.heirs = append(ahead.heirs, p)
-	}
-	return ahead != nil
-}
-
-func (p *Place) sleepsOn(ahead *Place) bool {
-	if p.ahead = ahead; ahead != nil {
-		ahead.sleepers = append(ahead.sleepers, p)
-	}
-	return ahead != nil
-}
-
-// rouse ends a place's sleep, if any.
-func (p *Place) rouse(wakes Wakes) Wakes {
-	if p.ahead == nil {
-		return wakes
-	}
-	at := slices.Index(p.ahead.sleepers, p)
-	if at >= 0 {
-		p.ahead.sleepers, wakes = slices.Delete(p.ahead.sleepers, at, at+1), append(wakes, p)
-	}
-	return wakes
-}
-
 // IsAwaited reports whether a later command is waiting for this one.
-func (p *Place) IsAwaited() bool {
-	return len(p.sleepers)+len(p.heirs) > 0 || slices.ContainsFunc(p.stretches, func(own stretch) bool { return len(own.lane.parked) > 0 })
-}
-
-func (p *Place) changed() (wakes Wakes) {
-	wakes, p.sleepers = p.sleepers, nil
-	for _, own := range p.stretches {
-		wakes = own.lane.unpark(wakes)
-	}
-	slices.SortFunc(wakes, inOrder)
-	return wakes
-}
-
-func inOrder(a, b *Place) int { return cmp.Compare(a.number, b.number) }
+func (p *Place) IsAwaited() bool { return len(p.heirs) > 0 }
 
 // Leave ends the stay of a command, which has applied or never will, and is not waiting to be woken. The time is when the
 // cluster last answered it, or a command that it waited for. It may be zero.
 func (s *Sequence) Leave(p *Place, answered mono.Time) Wakes {
-	for st, others := range p.stakes {
-		st.tellOfRelease(others)
-	}
-	p.sleepers, p.heirs, p.ahead = append(p.sleepers, p.heirs...), nil, nil
 	for i := range p.stretches {
-		from, to := p.stretches[i].find(p)
-		p.stretches[i].lane.remove(from, to, answered)
-	}
-	wakes := p.changed()
-	for _, own := range p.stretches {
-		if l := own.lane; len(l.stakes) == 0 {
+		l := p.stretches[i].lane
+		earlier, own := p.stretches[i].split(p)
+		if l.remove(len(earlier), len(earlier)+len(own), answered); len(l.stakes) == 0 {
 			delete(s.lanes, l.slot)
 			l.free()
 		}
 	}
-	if p.stretches = nil; len(s.lanes) == 0 && s.grown {
+	if len(s.lanes) == 0 && s.grown {
 		s.lanes, s.grown = nil, false
 	}
+	wakes := p.heirs
+	p.stretches, p.heirs = nil, nil
+	slices.SortFunc(wakes, func(a, b *Place) int { return cmp.Compare(a.number, b.number) })
 	return wakes
 }

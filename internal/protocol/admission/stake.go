@@ -16,33 +16,21 @@ type stake struct {
 	key    uint64
 	// terms is the same for two checks that must have one outcome, and for two takes that may be made in either order.
 	terms uint64
-	// amount is that of a take. left is what its pool has last been seen to have.
-	amount, left int64
-	// least is the least that an earlier take has left there, of those that have been let commit since this one started.
-	least int64
 	// answered is when the cluster last answered an earlier command of its slot.
 	answered mono.Time
-	// clause counts from 1, and is zero for any other key.
-	clause int32
-	role   role
-	// mayPass and mayFail say how the clause might fare now, to judge by the earlier commands that have been settled since this one started.
-	mayPass, mayFail bool
-	// passed is set once a later basket with the same check or pool has been let commit. startedLate is set if this one has started since.
-	passed, startedLate bool
-	// needsClaims is set once an Outlook has said so of its slot. It then follows the earlier releases there. sawRelease is set if one has left since it started.
-	needsClaims, sawRelease bool
-	// endsClaim is set for a release that has been seen to, or that has no Outlook to tell.
-	endsClaim bool
-	// inBurst is set for a release that goes along with an earlier one.
-	inBurst bool
+	role     role
 }
 
 type role uint8
 
 const (
 	reads role = iota
+	// glances is a read of a pool that does not wait for the requests across slots which use it.
+	glances
 	writes
 	checks
+	// contends is a check, and a write after which that check fails.
+	contends
 	takes
 	// releases is a write that may end a claim, and so change any pool of its slot.
 	releases
@@ -51,8 +39,8 @@ const (
 )
 
 func stakeOfUse(u Use) stake {
-	roles := [...]role{Reads: reads, ReadsSlot: needsSlot, Sets: writes, Writes: releases, Takes: writes, WritesSlot: needsSlot}
-	return stake{key: u.key, role: roles[u.access], endsClaim: roles[u.access] == releases}
+	roles := [...]role{Reads: reads, Glances: glances, ReadsSlot: needsSlot, Sets: writes, Writes: releases, Takes: writes, WritesSlot: needsSlot}
+	return stake{key: u.key, role: roles[u.access]}
 }
 
 // JoinSpan takes in a request across slots.
@@ -66,59 +54,102 @@ func (s *Sequence) JoinSpan(p *Place, r *basket.Request) {
 		add(r.Key, stake{role: writes})
 	}
 	for i := range r.Clauses {
-		c, st := &r.Clauses[i], stake{clause: int32(i + 1)}
+		c, st := &r.Clauses[i], stake{role: writes}
 		switch c.Verb {
 		case basket.Read, basket.Exists:
 			st.role = reads
 		case basket.IfVersion:
-			st.role, st.terms = checks, uint64(c.Number)
+			st = stake{role: checks, terms: uint64(c.Number)}
 		case basket.IfEqual:
-			st.role, st.terms = checks, xxh3.Hash(c.Value)|1<<63
-		case basket.Set, basket.Expire, basket.Persist, basket.Increment:
-			st.role = writes
+			st = stake{role: checks, terms: termsOfValue(c.Value)}
+		case basket.Set:
+			if check := p.checkOf(c.Key); check != nil && check.terms != termsOfValue(c.Value) {
+				check.role = contends
+				continue
+			}
 		case basket.Delete:
-			st.role, st.endsClaim = releases, !p.isBasket
+			st.role = releases
 		case basket.Take:
-			add(c.Pool, stake{clause: st.clause, role: takes, terms: termsOf(c.Limit), amount: c.Number})
-			st.role = writes
-		default:
-			st.role = needsSlot // A resize does not name its pool.
+			add(c.Pool, stake{role: takes, terms: termsOfLimit(c.Limit)})
+		case basket.Resize:
+			st.role = needsSlot // It does not name its pool.
 		}
 		add(c.Key, st)
 	}
 }
 
-func termsOf(l basket.Limit) uint64 {
+// checkOf returns the stake by which a basket checks a key, or nil.
+func (p *Place) checkOf(key []byte) *stake {
+	if !p.isBasket {
+		return nil
+	}
+	hash, keySlot := xxh3.Hash(key), uint16(slot.Of(key))
+	for i := range p.stretches {
+		if p.stretches[i].lane.slot == keySlot {
+			_, own := p.stretches[i].split(p)
+			for i := range own {
+				if own[i].key == hash && own[i].role == checks {
+					return &own[i]
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func termsOfValue(value []byte) uint64 { return xxh3.Hash(value) | 1<<63 }
+
+func termsOfLimit(l basket.Limit) uint64 {
 	if l.IsOwn {
 		return uint64(l.Capacity) | 1<<62
 	}
 	return uint64(l.Capacity)
 }
 
-// mayConflictWith is quick, and false for most.
-func (st *stake) mayConflictWith(earlier *stake) bool {
+// A bearing is what an earlier stake means for a later one.
+type bearing uint8
+
+const (
+	none bearing = iota
+	// bars means that the later command must not start until the earlier has left.
+	bars
+	// rivals is for two baskets that contend on the same terms. Whatever becomes of the earlier, a check that the later has found to fail
+	// would also fail after it. So the later may be refused meanwhile.
+	rivals
+	// frees means that the earlier may change a pool of the later, which is a basket.
+	frees
+)
+
+// mayBearOn is quick, and false for most.
+func (earlier *stake) mayBearOn(st *stake) bool {
 	return st.key == earlier.key || st.role >= releases || earlier.role >= releases
 }
 
-// conflictsWith reports whether a command must not start until an earlier one has left.
-func (st *stake) conflictsWith(earlier *stake) bool {
+func (earlier *stake) bearingOn(st *stake) bearing {
+	alike := st.role == earlier.role && st.terms == earlier.terms
 	switch {
 	case !st.place.spans && !earlier.place.spans:
-		return false
-	case earlier.place.refusedBy > 0 && earlier.clause > 0 && st.place.isBasket:
-		return false // It will change nothing but its own key.
+		return none
 	case st.role == needsSlot || earlier.role == needsSlot:
-		return true
-	case st.key == earlier.key:
-		return !st.overlaps(earlier)
+		return bars
+	case st.key != earlier.key:
+	case alike && st.role == contends:
+		return rivals
+	case alike && (st.role == checks || st.role == takes), st.glancesAt(earlier), earlier.glancesAt(st):
+		return none
+	default:
+		return bars
 	}
-	return st.role == releases && earlier.mayShowPool() || earlier.role == releases && st.mayShowPool()
+	switch {
+	case st.role == releases && earlier.mayShowPool(), earlier.role == releases && st.mayShowPool():
+		return bars
+	case earlier.role == releases && st.place.isBasket:
+		return frees
+	}
+	return none
 }
 
-// overlaps reports whether two baskets make the same check, or take from one pool.
-func (st *stake) overlaps(other *stake) bool {
-	return st.key == other.key && st.role == other.role && st.terms == other.terms && (st.role == checks || st.role == takes)
-}
+func (st *stake) glancesAt(other *stake) bool { return st.role == glances && other.role == takes }
 
-// mayShowPool reports whether the key may be a pool, whose end the command would see. A basket's Outlook tells of that.
-func (st *stake) mayShowPool() bool { return !st.place.isBasket }
+// mayShowPool reports whether the key may be a pool, whose end the command would see. A basket's votes tell of that.
+func (st *stake) mayShowPool() bool { return !st.place.isBasket && st.role != glances }

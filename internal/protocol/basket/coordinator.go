@@ -93,12 +93,10 @@ type Coordinator struct {
 	outgoing
 	// usual spares most requests any other memory.
 	usual struct {
-		parts      [usualParts]part
-		order      [usualClauses / 2]int
-		committed  [usualParts]CommittedPart
-		versions   [usualClauses / 4]uint64
-		takes      [2]TriedTake
-		needClaims [1]int
+		parts     [usualParts]part
+		order     [usualClauses / 2]int
+		committed [usualParts]CommittedPart
+		versions  [usualClauses / 4]uint64
 	}
 }
 
@@ -305,7 +303,7 @@ func (c *Coordinator) poll(s Step) {
 
 // prepare starts a round with those of some parts that have no marks. The attempt must have its ticket.
 func (c *Coordinator) prepare(from, to int, after time.Duration) {
-	if c.now+after >= c.timeout {
+	if c.now+after >= c.timeout || c.request.OnlyRefusal {
 		c.giveUp()
 		return
 	}

@@ -63,6 +63,10 @@ func (c *Coordinator) positioned(i int, fate Fate, position uint64) {
 const shortestPeriodBits, longestPeriodBits = 16, 40
 
 func (c *Coordinator) decide(result Result) {
+	if c.isPremature(result) {
+		c.giveUp()
+		return
+	}
 	if c.request.Keep > 0 && !c.closes {
 		c.request.Plenty.noteOutcome(result.Applied())
 	}

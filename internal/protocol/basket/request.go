@@ -132,8 +132,7 @@ type Request struct {
 	Ensembles int
 	// LastLoss is the generation in which, by the name that its sender has for the cluster, data was last given up.
 	LastLoss uint32
-	// Behind is how many of its sender's requests should be ahead of it, if they all come to wait together.
-	Behind uint64
+	Precedence
 	// Waited is for how long its sender had had it when its Coordinator started.
 	Waited time.Duration
 }

@@ -119,7 +119,7 @@ func (c *Coordinator) setBack() {
 		c.leavePlaces()
 		return
 	}
-	if c.queuing, c.rank = Stay, cmp.Or(c.rank, c.lastRank+1+c.request.Behind); c.setbacks == 1 && c.spoiled == 0 {
+	if c.queuing, c.rank = Stay, cmp.Or(c.rank, c.lastRank+1); c.setbacks == 1 && c.spoiled == 0 {
 		c.queuing = Ask
 	}
 }

@@ -25,6 +25,10 @@ func (c *Call) addTo(uses *admission.Footprint, inSlot []byte) {
 			inner.addTo(uses, name.Key)
 		}
 	default:
+		if c.Spec.Name == "pool.get" && isApproximate(c.Args) {
+			uses.Add(admission.Glances, c.Args[1])
+			return
+		}
 		ofKey, ofSlot := admission.Reads, admission.ReadsSlot
 		if c.Spec.Writes {
 			ofKey = admission.Writes

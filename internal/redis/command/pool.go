@@ -12,9 +12,11 @@ var (
 	errPoolGet  = wire.Errorf(wire.Err, "syntax error: use POOL.GET pool [APPROX]")
 )
 
+func isApproximate(poolGet Args) bool { return len(poolGet) == 3 && wire.Is(poolGet[2], "approx") }
+
 func poolGet(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	read := kv.Pools.Sums
-	if len(args) == 3 && wire.Is(args[2], "approx") {
+	if isApproximate(args) {
 		read = kv.Pools.RoughSums
 	} else if len(args) > 2 {
 		return errPoolGet

@@ -65,16 +65,19 @@ func (c *caller) Forward(commands []*resp.Forwarded) {
 		g.sources.count(c.source, c.bundler.reads+len(commands)-writes, writes, g.pauses.instant(now))
 	}
 
-	c.mu.Lock()
 	for _, f := range commands {
 		f.Permit = c.enter(f.Uses, now, &f.PermitRoom)
+	}
+	if writes > 0 {
+		c.sender.CatchUp()
+	}
+
+	c.mu.Lock()
+	for _, f := range commands {
 		c.lineUp(f)
 	}
 	for _, l := range c.opened {
 		l.takeArrivals()
-	}
-	if writes > 0 {
-		c.sender.CatchUp()
 	}
 	c.mu.Unlock()
 

@@ -15,7 +15,6 @@ var (
 	errPaused  = wire.Errorf(wire.TryAgain, "the write was not run, because the gateway was paused while it waited")
 	errFenced  = wire.Errorf(wire.TryAgain, "an earlier write of its keys has not ended; see tutti status")
 	errStuck   = wire.Errorf(wire.TryAgain, "the write was not run, because it waited for a slot that is down or for its client to read replies, and another client needed its keys")
-	errPassed  = wire.Errorf(wire.TryAgain, "the request was held up until a check or a pool had changed, and would now be out of order with later ones of its connection; send it again")
 	errBusy    = wire.Errorf(wire.TryAgain, "the cluster or the gateway is overloaded")
 	errNoReply = wire.Errorf(wire.ClusterDown, "no leader answered in time; see tutti status")
 	errClosing = wire.Errorf(wire.ClusterDown, "the gateway is shutting down")

@@ -168,7 +168,7 @@ func (l *line) mayStart() bool {
 		return true
 	}
 	p.Wake = l.advance
-	starts, answered := l.caller.start(p)
+	_, starts, answered := l.caller.start(p)
 	if starts {
 		l.answered = later(l.answered, answered)
 	}

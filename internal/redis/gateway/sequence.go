@@ -10,13 +10,11 @@ import (
 // This file gives a caller's admission.Sequence its lock and its clock.
 
 // start reports whether a command may be sent, and when one that it may have waited for was last answered. If it may not, its place is woken later.
-func (c *caller) start(p *admission.Place) (starts bool, answered time.Time) {
+func (c *caller) start(p *admission.Place) (_ basket.Precedence, starts bool, answered time.Time) {
 	c.mu.Lock()
-	starts, wakes := p.Start()
-	answered = c.gateway.pauses.timeOf(p.Answered())
-	c.mu.Unlock()
-	wakes.Run()
-	return starts, answered
+	defer c.mu.Unlock()
+	precedence, starts := p.Start()
+	return precedence, starts, c.gateway.pauses.timeOf(p.Answered())
 }
 
 // mayStart only asks. The place may be nil.
@@ -68,53 +66,4 @@ func (r *placeholder) takeTurn(answered time.Time) {
 	if wakes.Run(); next != nil {
 		next.Holder.takeTurn(answered)
 	}
-}
-
-// admitRequest is a span's, about some steps that it wants to send.
-type admitRequest struct {
-	outlook basket.Outlook
-	answer  func(yes bool)
-}
-
-// Admit implements client.Sequencer.
-func (s *span) Admit(o basket.Outlook, answer func(yes bool)) (parks bool) {
-	s.asking = admitRequest{o, answer}
-	return s.ask(false)
-}
-
-func (s *span) ask(isRepeat bool) (parks bool) {
-	c, q := s.caller, s.asking
-	verdict, wakes := admission.Restart, admission.Wakes(nil)
-	// After a long wait, its ticket has lapsed, and it may have been given more time.
-	if !isRepeat || time.Since(s.started) < patience {
-		c.mu.Lock()
-		verdict, wakes = s.place.Ask(q.outlook, isRepeat)
-		c.mu.Unlock()
-	}
-	if verdict == admission.Wait || verdict == admission.Park {
-		wakes.Run()
-		return verdict == admission.Park
-	}
-	s.asking, s.verdict = admitRequest{}, verdict
-	if q.answer(verdict == admission.Send); verdict == admission.Send && q.outlook.Intent == basket.Marking {
-		s.HeldUp()
-	}
-	wakes.Run()
-	return false
-}
-
-// Reopens implements client.Sequencer.
-func (s *span) Reopens() {
-	s.caller.mu.Lock()
-	wakes := s.place.Reopen()
-	s.caller.mu.Unlock()
-	wakes.Run()
-}
-
-// HeldUp implements client.Sequencer.
-func (s *span) HeldUp() {
-	s.caller.mu.Lock()
-	wakes := s.place.Yield()
-	s.caller.mu.Unlock()
-	wakes.Run()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/client"
@@ -32,10 +33,8 @@ type span struct {
 	place admission.Place
 	// joined is when it was taken in, answered is as in a line, and started is when the call was.
 	joined, answered, started time.Time
-	// asking has an answer only while the call waits for a verdict. verdict is the last that it has had.
-	asking  admitRequest
-	verdict admission.Verdict
-	stages  client.Stages
+	stages                    client.Stages
+	isCalledOff               atomic.Bool
 }
 
 // valueCopies is how often a value is held on its way to the reply.
@@ -46,31 +45,22 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 	s := &span{caller: c, account: c.account, command: f, request: request, several: several, slots: f.Uses.Slots()}
 	s.room, s.joined, s.answered = f.ReplyLimit/valueCopies, time.Now(), f.Arrived
 	s.call.Done = func(*client.Call) { s.ended() }
-	s.place.Wake = s.resume
+	s.place.Wake = s.start
+	f.Place, f.Permit = &s.place, c.enter(f.Uses, s.joined, &f.PermitRoom)
+	if s.permit = f.Permit; f.Writes {
+		c.sender.CatchUp()
+	}
+	c.delays.add(s, s.slots)
 	c.mu.Lock()
 	for _, slot := range s.slots {
 		c.placeEarlier(slot)
 	}
 	c.sequence.JoinSpan(&s.place, request)
-	f.Place, f.Permit = &s.place, c.enter(f.Uses, s.joined, &f.PermitRoom)
-	if s.permit = f.Permit; f.Writes {
-		c.sender.CatchUp()
-	}
 	c.mu.Unlock()
-	c.delays.add(s, s.slots)
 	s.start()
 }
 
-// resume follows a wait in the sequence.
-func (s *span) resume() {
-	if s.asking.answer != nil {
-		s.ask(true)
-	} else {
-		s.start()
-	}
-}
-
-// startAfter follows any other wait. The time is as for a holder's takeTurn.
+// startAfter follows a wait at the fence. The time is as for a holder's takeTurn.
 func (s *span) startAfter(answered time.Time) {
 	s.answered = later(s.answered, answered)
 	s.start()
@@ -78,12 +68,12 @@ func (s *span) startAfter(answered time.Time) {
 
 func (s *span) start() {
 	c, f := s.caller, s.command
-	starts, answered := c.start(&s.place)
+	precedence, starts, answered := c.start(&s.place)
 	if !starts {
 		return
 	}
 	s.answered = later(s.answered, answered)
-	s.started, s.verdict, s.request.Behind = time.Now(), admission.Send, s.place.Behind()
+	s.started, s.request.Precedence = time.Now(), precedence
 	s.request.Waited = s.started.Sub(s.joined)
 	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
 	s.call.Timeout = deadline.Sub(s.started)
@@ -95,26 +85,28 @@ func (s *span) start() {
 	case s.call.Timeout <= 0, f.Permit.Stage() == admission.Refused:
 		s.fail(neverSent(f.Permit, nil))
 	case cluster == nil:
-		s.HeldUp()
 		time.AfterFunc(retryAfter, s.start)
 	case f.Permit.Stage() == admission.Waiting:
-		s.HeldUp()
 		c.gateway.awaitFence(f.Permit, deadline, s.startAfter)
 	default:
-		s.call.Span(client.Span{Request: *s.request, Several: s.several, Room: s.room, Sender: s, Sequencer: s, Stages: &s.stages,
+		s.call.Span(client.Span{Request: *s.request, Several: s.several, Room: s.room, Sender: s, Reviewer: s, Stages: &s.stages,
 			Payer: c.payer, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
 		cluster.Start(&s.call)
 	}
 }
 
-// Review implements client.Sequencer. It keeps a slow span from holding up its caller's later ones. They may mark before it. And if it needs
-// a slot which is down, it is called off once it keeps them from a sound one. A shorter outage than one command's time may be a
-// failover, which it must wait out.
-func (s *span) Review() (callsOff bool) {
-	s.HeldUp()
+// CallsOff implements client.Reviewer. A span that needs a slot which is down is called off once it keeps its caller's later commands from
+// a sound one. A shorter outage than one command's time may be a failover, which it must wait out.
+func (s *span) CallsOff() bool {
+	if !s.isPartlyDown(answerWithin) {
+		return false
+	}
 	s.caller.mu.Lock()
 	defer s.caller.mu.Unlock()
-	return s.permit.Stage() != admission.Launched && s.place.IsAwaited() && s.isPartlyDown(answerWithin)
+	if s.place.IsAwaited() && s.permit.Stage() != admission.Launched {
+		s.isCalledOff.Store(true)
+	}
+	return s.isCalledOff.Load()
 }
 
 // isPartlyDown reports whether some of its slots have been down for so long, and others have not.
@@ -153,17 +145,12 @@ func (s *span) ended() {
 		s.fail(refusal) // Sending it again would tell no more.
 	case !errors.Is(err, client.ErrNotApplied):
 		s.fail(resp.ErrUnknown) // Its marks make that final, since no read of its keys succeeds before it is decided.
-	case s.verdict == admission.Restart:
-		s.recall()
-		s.start()
-	case s.verdict == admission.GiveUp:
-		s.fail(errPassed)
 	case refusal != nil && refusal.Code == wire.TooBig:
 		size, _ := strconv.Atoi(refusal.Text)
 		s.room = size + size/8
 		s.recall()
 		s.caller.delays.reserve(f, valueCopies*s.room, s.roomMade)
-	case lastingError(err) == nil && !errors.Is(err, client.ErrBusy) && s.hasGainedTime():
+	case lastingError(err) == nil && !errors.Is(err, client.ErrBusy) && s.triesAgain():
 		s.recall()
 		s.start()
 	default:
@@ -171,13 +158,18 @@ func (s *span) ended() {
 	}
 }
 
-// hasGainedTime reports whether its call has run beside earlier commands of its slots, which were being served.
-func (s *span) hasGainedTime() bool {
-	c := s.caller
+// triesAgain reports whether a call that has had no effect was held back by its Precedence, or has run beside earlier commands of its
+// slots that were being served.
+func (s *span) triesAgain() bool {
+	c, hadPrecedence := s.caller, s.request.Precedence != basket.Precedence{}
 	c.mu.Lock()
-	answered := c.gateway.pauses.timeOf(s.place.Answered())
+	if hadPrecedence {
+		s.place.Postpone()
+	}
+	hasGainedTime := c.gateway.pauses.timeOf(s.place.Answered()).After(s.started)
 	c.mu.Unlock()
-	return answered.After(s.started) && !s.isPartlyDown(patience) && s.hindrance(time.Now()) == nil
+	hasTime := hadPrecedence || hasGainedTime && !s.isPartlyDown(patience)
+	return hasTime && !s.isCalledOff.Load() && s.hindrance(time.Now()) == nil
 }
 
 // recall is for a call that has had no effect, and is to be made again.

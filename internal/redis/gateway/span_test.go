@@ -93,14 +93,40 @@ func TestRequestsAcrossSlotsKeepTheirOrderWhateverTheirVerbs(t *testing.T) {
 		tries.Store(1 << 20)
 		c.expect("[1 nil]", "[1 nil]")
 	})
-	t.Run("takes", func(t *testing.T) {
+	t.Run("a take after a release", func(t *testing.T) {
 		g, tries := start(t)
 		c := call(t, g)
-		c.send("CAS.DO slow TAKE pool {pool}1 1 OF 1", "CAS.DO other TAKE pool {pool}2 1 OF 1")
+		c.script("POOL.TAKE pool {pool}1 1 OF 1 => [...\nSET {seat}1 ann => OK")
+		c.send("CAS.DO slow IFEQ {seat}1 ann DEL {seat}1 DEL {pool}1", "CAS.DO other TAKE pool {pool}2 1 OF 1")
 		await(t, "the first has been held up", heldUp(tries))
 		tries.Store(1 << 20)
-		c.expect("[1 ...", "[0 1]")
+		c.expect("[1 ...", "[1 ...")
 	})
+	t.Run("holds of one seat", func(t *testing.T) {
+		g, tries := start(t)
+		c := call(t, g)
+		c.send("CAS.DO slow IFVER seat 0 SET seat ann", "CAS.DO second IFVER seat 0 SET seat bob", "CAS.DO third IFVER seat 0 SET seat eve")
+		await(t, "the first has been held up", heldUp(tries))
+		tries.Store(1 << 20)
+		c.expect("[1 ...", "[0 1]", "[0 1]")
+	})
+}
+
+// The payment finds its seat absent, and cannot save that yet. Until it has, a copy at another gateway could still apply.
+func TestAHoldWaitsUntilTheRefusalOfAnEarlierPaymentIsSaved(t *testing.T) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	var decisions, holds atomic.Int32
+	c := call(t, gatewayTo(t, choosy{newTestNode(l), kv.Undecided, func(r *kv.Request) bool {
+		if r.Slot == slot.Of("hold") && decisions.Load() <= 12 {
+			holds.Add(1)
+		}
+		return r.Slot == slot.Of("pay") && r.StartBy != 0 && decisions.Add(1) <= 12
+	}}, l))
+	c.send("CAS.DO pay IFEQ seat ann SET seat sold", "CAS.DO hold IFVER seat 0 SET seat ann")
+	if c.expect("[0 1]", "[1 ..."); holds.Load() > 0 {
+		t.Errorf("the hold has sent %d steps meanwhile", holds.Load())
+	}
 }
 
 func TestBasketsThatShareAPoolOrACheckOverlap(t *testing.T) {
@@ -124,7 +150,7 @@ func TestBasketsThatShareAPoolOrACheckOverlap(t *testing.T) {
 	}
 }
 
-func TestTheEarliestBasketsGetAPoolsLastUnits(t *testing.T) {
+func TestPipelinedBasketsGetAllOfAPoolsUnitsAndNoMore(t *testing.T) {
 	_, _, c := setUp(t)
 	const units, baskets = 40, 100
 	c.script(fmt.Sprintf("POOL.SET {show}pool %d => OK", units))
@@ -133,7 +159,17 @@ func TestTheEarliestBasketsGetAPoolsLastUnits(t *testing.T) {
 		pipeline = append(pipeline, fmt.Sprintf("CAS.DO request%d SET seat%[1]d held TAKE {show}pool {show}%[1]d 1", i))
 	}
 	c.send(pipeline...)
-	c.expect(append(slices.Repeat([]string{"[1 ..."}, units), slices.Repeat([]string{"[0 2]"}, baskets-units)...)...)
+	refused := 0
+	for range baskets {
+		if reply := c.reply(); reply == "[0 2]" {
+			refused++
+		} else if !strings.HasPrefix(reply, "[1 ") {
+			t.Fatalf("a basket gets %s", reply)
+		}
+	}
+	if refused != baskets-units {
+		t.Errorf("%d are refused", refused)
+	}
 }
 
 // The node also stalls for a moment, which must not make the second basket's slot count as down.

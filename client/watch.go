@@ -503,9 +503,6 @@ func (s *source) decode(chunk []byte) (arrival, error) {
 		for range f.All() {
 			bytes += changeBytes
 		}
-		for range f.AllSums() {
-			bytes += changeBytes
-		}
 		if r.Err() != nil || bytes > 0 && !s.room(bytes) {
 			s.partsBytes += a.bytes
 			if r.Err() != nil {
@@ -515,10 +512,11 @@ func (s *source) decode(chunk []byte) (arrival, error) {
 		}
 		s.partsBytes += bytes
 		for e := range f.All() {
-			s.parts = append(s.parts, changeOf(e, Version(f.Number)))
-		}
-		for pool, sums := range f.AllSums() {
-			s.partsSums = append(s.partsSums, poolSums{string(pool), sums})
+			if pool, sums, isSums := e.Sums(); isSums {
+				s.partsSums = append(s.partsSums, poolSums{string(pool), sums, Version(e.Version), len(s.parts)})
+			} else {
+				s.parts = append(s.parts, changeOf(e, Version(f.Number)))
+			}
 		}
 		if f.Kind != frame.SnapshotPart {
 			f.Entries = nil

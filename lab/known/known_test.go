@@ -47,11 +47,8 @@ func TestKnownF55(t *testing.T) { show(t) }
 func TestKnownF56(t *testing.T) { show(t) }
 func TestKnownF57(t *testing.T) { show(t) }
 func TestKnownF65(t *testing.T) { show(t) }
-func TestKnownF69(t *testing.T) { show(t) }
-func TestKnownF70(t *testing.T) { show(t) }
 func TestKnownF73(t *testing.T) { show(t) }
 func TestKnownF74(t *testing.T) { show(t) }
-func TestKnownF76(t *testing.T) { show(t) }
 func TestKnownF77(t *testing.T) { show(t) }
 func TestKnownF78(t *testing.T) { show(t) }
 func TestKnownF79(t *testing.T) { show(t) }

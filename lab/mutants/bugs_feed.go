@@ -9,7 +9,7 @@ var feedBugs = []mutant{
 	{"feed-applies-a-release", "a feed takes a part that is released for one that is applied",
 		[]edit{{"protocol/marks", "ps.Change(table.Entry{Key: part.Key}); committed {", "ps.Change(table.Entry{Key: part.Key}); true {"}}},
 	{"feed-misses-an-expiry", "a feed does not tell that a key had ended, if it is overwritten before its sweep",
-		[]edit{{"protocol/recorder", "case existed && w.Horizon.Ends(old):", "case existed && !exists && w.Horizon.Ends(old):"}}},
+		[]edit{{"protocol/recorder", "case existed && w.Horizon.Ends(old),", "case existed && !exists && w.Horizon.Ends(old),"}}},
 	{"feed-goes-by-the-old-horizon", "a feed misses the end of a key that the same write overwrites",
 		[]edit{{"protocol/ensemble", "Horizon: l.expiry.horizon, Seq: seq,", "Horizon: l.expiry.committedHorizon, Seq: seq,"}}},
 	{"feed-hides-a-gap", "a reader of entries that have been trimmed gets later ones",

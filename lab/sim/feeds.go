@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"time"
 
@@ -160,12 +161,16 @@ func describe(e feed.Entry) string {
 
 func exists(e feed.Entry) bool { return e.Key != nil && e.Cause == feed.Set }
 
+var marketPool = regexp.MustCompile(`(}field|pool|limit|}standing\d+)$`)
+
 // take checks an ensemble's next entry against those before it.
 func (f *fed) take(j *journal, e feed.Entry) {
 	w, last := f.w, j.keys[string(e.Key)]
 	w.say(nil, "the feed has %s", describe(e))
 	w.reach("entry " + e.Cause.String())
-	follows := e.Version >= last.Version && e.ID.Compare(last.ID) > 0 && (exists(last) || e.Cause == feed.Set) && !(exists(last) && e.Version == last.Version && exists(e))
+	// Only two takes from a pool may leave a key with the same version.
+	repeats := exists(last) && exists(e) && e.Version == last.Version && !(marketPool.Match(e.Key) && bytes.Equal(e.Value, last.Value))
+	follows := e.Version >= last.Version && e.ID.Compare(last.ID) > 0 && (exists(last) || e.Cause == feed.Set) && !repeats
 	w.require(follows, "in the feed, %s follows %s", describe(e), describe(last))
 	w.require(e.ID.Time <= uint64(w.latestTold)/1000+uint64(w.now.Milliseconds()), "%s has a time that no node has vouched for", describe(e))
 	j.entries, j.keys[string(e.Key)] = append(j.entries, e), e

@@ -136,7 +136,7 @@ func (s *story) watchPools() *rowWatcher {
 		s.require(f.Number > last || last == 0, "message %d follows %d", f.Number, last)
 		last = f.Number
 		takenAt := map[string]uint64{}
-		for e := range f.All() {
+		for e := range itemsOf(f) {
 			had, known := versions[string(e.Key)]
 			s.require(e.Version <= f.Number && (!known || e.Version > had || e.Version == 0 && had != 0), "message %d takes %s from %d to %d", f.Number, e.Key, had, e.Version)
 			if versions[string(e.Key)] = e.Version; f.Kind == frame.Changes && had == 0 && isClaim.Match(e.Key) {
@@ -160,7 +160,7 @@ func TestAWatcherGetsEachTakeWithThePoolsVersionThatReadsGive(t *testing.T) {
 			check := w.check
 			w.check = func(f frame.Frame) {
 				check(f)
-				for e := range f.All() {
+				for e := range itemsOf(f) {
 					version = max(version, e.Version)
 				}
 			}

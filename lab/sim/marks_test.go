@@ -248,7 +248,7 @@ func TestAWatcherSeesNoMarkAndIsNotToldThatItIsCurrentBehindOne(t *testing.T) {
 					for r := codec.NewReader(chunk); r.More(); {
 						f := frame.Read(&r)
 						current = current || f.Kind == frame.Mark
-						for e := range f.All() {
+						for e := range itemsOf(f) {
 							values += fmt.Sprintf("[%s]", e.Value)
 						}
 					}

@@ -115,7 +115,7 @@ func (s *story) checkRowCopy(watcher *rowWatcher, f frame.Frame, writes []*rowWr
 			s.require(!watcher.keys[had.name] || earlier.last >= had.first || watcher.keys[earlier.name], "a copy has write %s without %s", had.name, earlier.name)
 		}
 	}
-	for e := range f.All() {
+	for e := range itemsOf(f) {
 		s.require(!single || f.Kind != frame.Changes || e.Version == f.Number, "write %d has %s with version %d", f.Number, e.Key, e.Version)
 	}
 }

@@ -265,7 +265,7 @@ func (v *viewer) isOver() (over bool) {
 	_, err := v.drain(new([]byte), func(chunk []byte) error {
 		for r := codec.NewReader(chunk); r.More(); {
 			f := frame.Read(&r)
-			for e := range f.All() {
+			for e := range itemsOf(f) {
 				w.require(f.Kind != frame.Changes, "half a show is seen: a subscriber gets a change of %s", e.Key)
 				v.seen++
 			}

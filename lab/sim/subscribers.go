@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"io"
 	"maps"
 	"slices"
@@ -217,7 +218,7 @@ func (s *subscriber) receive(f frame.Frame) {
 		w.require(s.live, "%v gets a position without a snapshot", s)
 		s.checkPosition(table.Seq(f.Number))
 	case frame.SnapshotPart, frame.SnapshotEnd:
-		for e := range f.All() {
+		for e := range itemsOf(f) {
 			s.parts[string(e.Key)] = entryOf(e)
 			w.market.glimpse(entryOf(e))
 		}
@@ -233,7 +234,7 @@ func (s *subscriber) receive(f frame.Frame) {
 		w.require(s.live, "%v gets changes without a snapshot", s)
 		w.require(table.Seq(f.Number) != s.seq, "%v gets write %d twice", s, s.seq)
 		s.takeSums(s.sums, f)
-		for e := range f.All() {
+		for e := range itemsOf(f) {
 			w.require(e.Version == 0 || s.seq < table.Seq(e.Version) && e.Version <= f.Number, "%v goes from write %d to %d, and gets %q with version %d", s, s.seq, f.Number, e.Key, e.Version)
 			s.apply(entryOf(e))
 			w.market.glimpse(entryOf(e))
@@ -242,12 +243,24 @@ func (s *subscriber) receive(f frame.Frame) {
 	}
 }
 
+// itemsOf returns a frame's entries of clients' keys.
+func itemsOf(f frame.Frame) iter.Seq[frame.Entry] {
+	return slices.Values(slices.DeleteFunc(slices.Collect(f.All()), func(e frame.Entry) bool {
+		_, isSums := frame.Subject(e.Key)
+		return isSums
+	}))
+}
+
 func entryOf(e frame.Entry) table.Entry {
 	return table.Entry{Key: e.Key, Value: e.Value, Version: table.Seq(e.Version), Expiry: table.Timer(e.Expiry)}
 }
 
 func (s *subscriber) takeSums(into map[string]frame.Sums, f frame.Frame) {
-	for pool, sums := range f.AllSums() {
+	for e := range f.All() {
+		pool, sums, isSums := e.Sums()
+		if !isSums {
+			continue
+		}
 		s.w.reach("subscriber sees a pool's sums")
 		s.w.require(s.covers(pool) && sums.Held >= 0 && sums.Sold >= 0, "%v is told that %q has %+v", s, pool, sums)
 		if into[string(pool)] = sums; !sums.IsPool {

@@ -339,7 +339,7 @@ func TestAWatcherGetsARequestWholeAlthoughItsClaimHasEndedByItsPosition(t *testi
 		s.takeUpTo("", c, steps)
 		var sent []string
 		w.check = func(f frame.Frame) {
-			for e := range f.All() {
+			for e := range itemsOf(f) {
 				sent = append(sent, fmt.Sprint(string(e.Key), e.Version == f.Number))
 			}
 		}

@@ -50,7 +50,7 @@ func (w *rowWatcher) history() string {
 				w.progress = f.SinceToken()
 			}
 			hasKeys := false
-			for e := range f.All() {
+			for e := range itemsOf(f) {
 				hasKeys = true
 				name := strings.TrimPrefix(string(e.Key), "{b}")
 				if w.keys[name] = true; e.Version == 0 {

@@ -35,15 +35,21 @@ func (r Raw) DeleteLater(name []byte) { r.leftover = name }
 // Leftover returns what DeleteLater was given, or nil.
 func (r Raw) Leftover() []byte { return r.leftover }
 
-// NoteApplied tells the ensemble's feeds, if it has any, that the transaction applies the part whose entry has that name.
-func (r Raw) NoteApplied(name []byte) {
+// An AppliedPart is the id of a part that a transaction applies, and its position or zero.
+type AppliedPart struct {
+	ID       []byte
+	Position table.Seq
+}
+
+// NoteApplied tells the ensemble's feeds, if it has any, of one.
+func (r Raw) NoteApplied(part AppliedPart) {
 	if r.basis.Keys.Records().Feeds > 0 {
-		r.applied = append(r.applied, table.HiddenID(name))
+		r.applied = append(r.applied, part)
 	}
 }
 
-// Applied returns the ids of those parts.
-func (r Raw) Applied() [][]byte { return r.applied }
+// Applied returns those parts.
+func (r Raw) Applied() []AppliedPart { return r.applied }
 
 // Changed returns the transaction's own change of a key, or nil. It is valid until the next change.
 func (r Raw) Changed(key []byte) *table.Entry {

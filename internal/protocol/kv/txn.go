@@ -147,7 +147,7 @@ type findings struct {
 	// leftover is for Raw.DeleteLater.
 	leftover []byte
 	// applied is for Raw.Applied.
-	applied [][]byte
+	applied []AppliedPart
 	// These are for ClosedBy and SetsClosures.
 	closedBy     *Job
 	setsClosures bool

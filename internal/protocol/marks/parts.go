@@ -172,12 +172,13 @@ func (ps Parts) Settle(id []byte, committed bool, position table.Seq) (note []by
 	if !exists {
 		return nil, false
 	}
-	if ps.Change(table.Entry{Key: part.Key}); committed {
-		ps.NoteApplied(part.Key)
-	}
+	ps.Change(table.Entry{Key: part.Key})
 	b := ps.Basis()
 	if position < max(part.Version, table.FirstSeq(b.Generation)) || position >= b.Next {
 		position = 0 // It is from before a loss of this ensemble's data, or was never read here.
+	}
+	if committed {
+		ps.NoteApplied(kv.AppliedPart{ID: table.HiddenID(part.Key), Position: position})
 	}
 	if b.Audience != nil {
 		b.Audience.Settles(part.Key, committed, position)

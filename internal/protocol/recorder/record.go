@@ -2,11 +2,14 @@ package recorder
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
+	"strconv"
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/feed"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -19,13 +22,23 @@ type Write struct {
 	Horizon *table.Horizon
 	Seq     table.Seq
 	Now     table.Times
-	// Applied has the ids of the parts that it applies. Any other mark that it takes away is released.
-	Applied [][]byte
+	// Applied has the parts that it applies. Any other mark that it takes away is released.
+	Applied []kv.AppliedPart
 	// Tips is the node's.
 	Tips     Tips
 	Ensemble quorum.EnsembleID
 	// Generation is the ensemble's. It is zero until the cluster's version lets a shelf have leaps.
 	Generation uint32
+
+	// claimed has what those parts do to the claims of each pool.
+	claimed map[string]claimed
+}
+
+// claimed is what a write applies to one pool.
+type claimed struct {
+	// take, unless it Deletes, is the pool as a take leaves it, with the timer of that claim.
+	take  table.Entry
+	frees bool
 }
 
 // A Recorder saves a leader from decoding its catalog for each write. The zero Recorder is ready.
@@ -52,6 +65,9 @@ func (r *Recorder) Record(w *Write, changes []table.Entry, s *Scratch) []table.E
 	if slices.ContainsFunc(changes, func(e table.Entry) bool { return e.Form() == table.FeedForm }) {
 		w.Tips.Clear(w.Ensemble) // It is a trim.
 	}
+	for i := 0; i < len(changes) && len(w.Applied) > 0; i++ {
+		w.noteClaim(&changes[i])
+	}
 	own, knowsTime := changes, w.Now.Wall != 0
 	for i := range r.feeds {
 		if !knowsTime {
@@ -74,22 +90,55 @@ func (r *Recorder) Record(w *Write, changes []table.Entry, s *Scratch) []table.E
 	return changes
 }
 
+// applies returns the mark of a change's key, and its position or zero, if the change applies that.
+func (w *Write) applies(old, change *table.Entry) (m table.Mark, position table.Seq, found bool) {
+	if old.IsMark() && !change.IsMark() {
+		m = table.ReadMark(*old)
+		if i := slices.IndexFunc(w.Applied, func(p kv.AppliedPart) bool { return bytes.Equal(p.ID, m.Writer) }); i >= 0 {
+			return m, w.Applied[i].Position, true
+		}
+	}
+	return m, 0, false
+}
+
+func (w *Write) noteClaim(change *table.Entry) {
+	old, _ := w.Keys.Get(change.Key)
+	m, position, found := w.applies(&old, change)
+	if !found || m.Base.Kind != table.Pooled && m.Intent.Kind != table.Pooled {
+		return
+	}
+	if w.claimed == nil {
+		w.claimed = map[string]claimed{}
+	}
+	if c := table.ReadClaim(m.Intent); m.Takes() {
+		w.claimed[string(c.Pool)] = claimed{take: table.Entry{Key: c.Pool, Value: strconv.AppendInt(nil, c.Capacity, 10), Version: cmp.Or(position, w.Seq), Expiry: m.Intent.Expiry}}
+	}
+	if pool := table.ReadClaim(m.Base).Pool; pool != nil && m.ChangesValue() {
+		w.claimed[string(pool)] = claimed{take: w.claimed[string(pool)].take, frees: true}
+	}
+}
+
 // note appends what clients can see of a change. A mark shows its key as it was, so a prepare and a release show nothing,
 // unless they do away with a key that has ended. So does a guard, and a change in a pool's sums.
 func (w *Write) note(noted []feed.Change, change *table.Entry) []feed.Change {
 	old, _ := w.Keys.Get(change.Key)
-	if old.IsMark() && !change.IsMark() {
-		if m := table.ReadMark(old); slices.ContainsFunc(w.Applied, func(id []byte) bool { return bytes.Equal(id, m.Writer) }) {
-			return w.noteApply(noted, &m, change)
-		}
+	if m, position, found := w.applies(&old, change); found {
+		return w.noteApply(noted, &m, position, change)
 	}
 	old = old.Unmarked()
 	was, existed := old.Shown()
 	is, exists := change.Shown()
+	// Takes may share a position, or be applied out of order, so a pool's version does not tell of them all.
+	claims := w.claimed[string(change.Key)]
+	taken := !claims.take.Deletes()
 	switch {
-	case existed && exists && was.Version == is.Version:
+	case existed && exists && was.Version == is.Version && !taken:
 		return noted
-	case existed && w.Horizon.Ends(old):
+	case taken && !exists:
+		// The claim has ended before its apply, and the pool with it.
+		pool := table.Entry{Key: change.Key, Value: claims.take.Value, Version: max(was.Version, claims.take.Version)}
+		noted = append(noted, w.set(pool), w.gone(feed.Expired, change.Key, claims.take.Expiry))
+	case existed && w.Horizon.Ends(old), existed && !exists && !claims.frees && kv.IsFragilePool(old):
 		noted = append(noted, w.gone(feed.Expired, change.Key, old.Expiry))
 	case existed && !exists:
 		noted = append(noted, w.gone(feed.Deleted, change.Key, 0))
@@ -102,7 +151,7 @@ func (w *Write) note(noted []feed.Change, change *table.Entry) []feed.Change {
 
 // noteApply is note for a mark whose request has committed. That happened before the key's old timer ended, whatever
 // the horizon says by now. But the new timer may have ended too.
-func (w *Write) noteApply(noted []feed.Change, m *table.Mark, change *table.Entry) []feed.Change {
+func (w *Write) noteApply(noted []feed.Change, m *table.Mark, position table.Seq, change *table.Entry) []feed.Change {
 	from := len(noted)
 	_, existed := m.Base.Shown()
 	intent, intended := m.Intent.Shown()
@@ -110,9 +159,10 @@ func (w *Write) noteApply(noted []feed.Change, m *table.Mark, change *table.Entr
 	case exists:
 		noted = append(noted, w.set(is))
 	case intended:
+		intent.Version = max(intent.Version, position)
 		noted = append(noted, w.set(intent), w.gone(feed.Expired, change.Key, intent.Expiry))
 	case existed:
-		noted = append(noted, w.gone(feed.Deleted, change.Key, 0))
+		noted = append(noted, feed.Change{Cause: feed.Deleted, Key: change.Key, Version: uint64(cmp.Or(position, w.Seq))})
 	}
 	if len(noted) > from {
 		part, _ := w.Keys.Get(table.HiddenName(table.PartForm, m.Writer))

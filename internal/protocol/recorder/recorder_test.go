@@ -39,7 +39,7 @@ func newLeader() *leader {
 	return l
 }
 
-func (l *leader) write(applied [][]byte, changes ...table.Entry) {
+func (l *leader) write(applied []kv.AppliedPart, changes ...table.Entry) {
 	l.seq++
 	w := Write{Keys: &l.keys, Horizon: l.keys.Horizon(), Seq: l.seq, Now: l.now, Applied: applied, Generation: l.generation}
 	for _, e := range l.Record(&w, changes, new(Scratch)) {
@@ -109,9 +109,58 @@ func TestAMarkedKeyIsRecordedByItsFate(t *testing.T) {
 		l.write(nil, table.Mark{Base: c.base, Writer: id, Intent: c.intent}.Entry(3), part)
 		l.now.Elapsed = 9e6
 		l.write(nil, l.keys.Horizon().Advanced(l.now, l.seq+1))
-		l.write(map[bool][][]byte{true: {id}}[c.applied], table.Entry{Key: part.Key}, c.result)
+		l.write(map[bool][]kv.AppliedPart{true: {{ID: id}}}[c.applied], table.Entry{Key: part.Key}, c.result)
 		if got := l.read(before); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the feed has %q, not %q", name, got, c.want)
+		}
+	}
+}
+
+// applyAt marks a key, and then applies the mark at a position, in a write with some other changes. It returns the new entries.
+func (l *leader) applyAt(position table.Seq, m table.Mark, result table.Entry, others ...table.Entry) (told []string) {
+	m.Writer = []byte("part")
+	l.write(nil, m.Entry(l.seq+1))
+	l.seq = 20
+	before := uint64(len(l.entries(0)))
+	l.write([]kv.AppliedPart{{ID: m.Writer, Position: position}}, append(others, result)...)
+	for _, e := range l.entries(before) {
+		told = append(told, fmt.Sprintf("%v %s %d", e.Cause, e.Key, e.Version))
+	}
+	return told
+}
+
+func TestARequestIsRecordedWithTheVersionOfItsPosition(t *testing.T) {
+	absent := table.Entry{Key: []byte("seat")}
+	hold := table.Entry{Key: absent.Key, Value: []byte("hold"), Version: 2, Expiry: table.Duration(2e6)}
+	if got := newLeader().applyAt(9, table.Mark{Base: absent, Intent: hold}, absent); !slices.Equal(got, []string{"set seat 9", "expired seat 21"}) {
+		t.Errorf("a hold that has ended before its apply is recorded as %q", got)
+	}
+	if got := newLeader().applyAt(9, table.Mark{Base: hold, Intent: absent}, absent); !slices.Equal(got, []string{"deleted seat 9"}) {
+		t.Errorf("a delete is recorded as %q", got)
+	}
+}
+
+type opFunc func(*kv.Txn)
+
+func (f opFunc) Run(tx *kv.Txn) { f(tx) }
+
+func TestEachTakeGivesItsPoolAnEntry(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		l := newLeader()
+		l.seq = 10
+		l.run(opFunc(func(tx *kv.Txn) {
+			kv.Pools{Txn: tx}.Take([]byte("stalls"), []byte("first"), 1, basket.Limit{Capacity: 5}, 0)
+		}))
+		pool, _ := l.keys.Get([]byte("stalls"))
+		claim, _ := l.keys.Get([]byte("first"))
+		claim.Key = []byte("second")
+		take, want := table.Mark{Base: table.Entry{Key: claim.Key}, Intent: claim}, []string{"set stalls 11", "set second 11"}
+		if ended {
+			pool, claim = table.Entry{Key: pool.Key}, take.Base
+			want = []string{"set stalls 11", "expired stalls 21", "set second 11", "expired second 21"}
+		}
+		if got := l.applyAt(9, take, claim, pool); !slices.Equal(got, want) {
+			t.Errorf("a take that leaves its pool's version is recorded as %q, not %q", got, want)
 		}
 	}
 }

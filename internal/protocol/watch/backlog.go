@@ -10,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/marks"
 	"github.com/brightgate/tutti/internal/protocol/table"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
 // A backlog is what a topic has not been sent, because some of its keys are in doubt. It puts each request across slots
@@ -111,8 +112,9 @@ func (b *backlog) add(seq table.Seq, madeAt mono.Time, entries []byte, events []
 	}
 	for r := codec.NewReader(entries); r.More(); {
 		e := table.ReadEntry(&r)
-		switch k, found := settled[string(e.Key)]; {
-		case found && k.endedAt() != 0 && e.Deletes():
+		key, isSums := frame.Subject(e.Key)
+		switch k, found := settled[string(key)]; {
+		case found && k.endedAt() != 0 && e.Deletes() && !isSums:
 		case k.changed:
 			b.put(k.takePlace(), e)
 		default:

@@ -16,7 +16,7 @@ func withoutUndoneDeletes(changes []byte) []byte {
 	}
 	kept := make([]byte, 0, len(changes))
 	for r := codec.NewReader(changes); r.More(); {
-		if e := table.ReadEntry(&r); !e.Deletes() || last[string(e.Key)] == r.Len() {
+		if e := table.ReadEntry(&r); !e.Deletes() || last[string(e.Key)] == r.Len() || isSums(e) {
 			kept = e.Append(kept)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 
 // A revision gathers changes to a write's entries, so that any number of them cost one pass. It adds each key at most once.
 type revision struct {
-	// entries loses the dropped keys, and added follows it.
+	// entries loses the dropped keys. Added follows the rest of it, except for the sums of pools.
 	entries, added []byte
 	dropped, keys  map[string]bool
 }
@@ -39,10 +39,13 @@ func (v *revision) result() (kept []byte) {
 	if v.dropped == nil {
 		return v.entries
 	}
+	var sums []byte
 	for r := codec.NewReader(v.entries); r.More(); {
-		if e := table.ReadEntry(&r); !v.dropped[string(e.Key)] {
+		if e := table.ReadEntry(&r); isSums(e) {
+			sums = e.Append(sums)
+		} else if !v.dropped[string(e.Key)] {
 			kept = e.Append(kept)
 		}
 	}
-	return append(kept, v.added...)
+	return append(append(kept, v.added...), sums...)
 }

@@ -30,6 +30,11 @@ func sumsEntry(pool []byte, s frame.Sums, seq table.Seq) table.Entry {
 	return table.Entry{Key: frame.SumsKey(pool), Value: s.Append(nil), Version: seq}
 }
 
+func isSums(e table.Entry) bool {
+	_, is := frame.Subject(e.Key)
+	return is
+}
+
 // summing finds the watched pools whose sums one write changes.
 type summing struct {
 	// before has what subscribers know of those that it may change, or nil if they may know less.

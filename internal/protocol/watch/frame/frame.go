@@ -39,7 +39,7 @@ const (
 type Frame struct {
 	Kind       Kind
 	ID, Number uint64
-	// Entries is a series of encoded kv.Entry, which All and AllSums decode.
+	// Entries is a series of encoded kv.Entry, which All decodes.
 	Entries []byte
 }
 
@@ -66,23 +66,14 @@ func Read(r *codec.Reader) Frame {
 	return Frame{Kind: Kind(r.Uint()), ID: r.Uint(), Number: r.Uint(), Entries: r.Bytes()}
 }
 
-// All yields the frame's entries of clients' keys.
+// All yields the frame's entries, among them those of pools' sums. It stops at any that is malformed.
 func (f Frame) All() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for e := range f.entries {
-			if _, isSums := Subject(e.Key); !isSums && !yield(e) {
+		for r := codec.NewReader(f.Entries); r.More(); {
+			e := Entry{Key: r.Bytes(), Value: r.Bytes(), Version: r.Uint(), Expiry: r.Int()}
+			if r.Err() != nil || !yield(e) {
 				return
 			}
-		}
-	}
-}
-
-// entries stops at any that is malformed.
-func (f Frame) entries(yield func(Entry) bool) {
-	for r := codec.NewReader(f.Entries); r.More(); {
-		e := Entry{Key: r.Bytes(), Value: r.Bytes(), Version: r.Uint(), Expiry: r.Int()}
-		if r.Err() != nil || !yield(e) {
-			return
 		}
 	}
 }

@@ -2,13 +2,13 @@ package frame
 
 import (
 	"bytes"
-	"iter"
 
 	"github.com/brightgate/tutti/internal/base/codec"
 )
 
 // A pool's sums change without its version, so they travel as an entry of their own, under a name that no client may use.
-// That entry comes no later than the pool's first, and is deleted once the pool is no longer stored.
+// That entry comes no later than the write with the pool's first, and is deleted once the pool is no longer stored. In each
+// write it follows the key's own.
 const sumsPrefix = "\x00tutti\x01\x00"
 
 // SumsKey returns the key of that entry.
@@ -26,14 +26,11 @@ type Sums struct {
 // Append encodes the value of a pool's entry.
 func (s Sums) Append(b []byte) []byte { return codec.AppendInt(codec.AppendInt(b, s.Held), s.Sold) }
 
-// AllSums yields those that the frame has, with the keys of their pools.
-func (f Frame) AllSums() iter.Seq2[[]byte, Sums] {
-	return func(yield func([]byte, Sums) bool) {
-		for e := range f.entries {
-			r := codec.NewReader(e.Value)
-			if pool, isSums := Subject(e.Key); isSums && !yield(pool, Sums{e.Version != 0, r.Int(), r.Int()}) {
-				return
-			}
-		}
+// Sums decodes the entry, if it has those of a pool.
+func (e Entry) Sums() (pool []byte, s Sums, isSums bool) {
+	if pool, isSums = Subject(e.Key); isSums {
+		r := codec.NewReader(e.Value)
+		s = Sums{e.Version != 0, r.Int(), r.Int()}
 	}
+	return pool, s, isSums
 }

@@ -7,7 +7,7 @@ var feedBugs = []mutant{
 	{"feed-records-a-prepare", "a feed has the changes of a request across slots that is then released",
 		[]edit{{"protocol/recorder", "old = old.Unmarked() was,", "if change.IsMark() && table.ReadMark(*change).IsWritten() { change = new(table.ReadMark(*change).Intent) }; old = old.Unmarked(); was,"}}},
 	{"feed-applies-a-release", "a feed takes a part that is released for one that is applied",
-		[]edit{{"protocol/marks", "ps.Change(table.Entry{Key: part.Key}); committed {", "ps.Change(table.Entry{Key: part.Key}); true {"}}},
+		[]edit{{"protocol/marks", "if committed { ps.NoteApplied(", "if true { ps.NoteApplied("}}},
 	{"feed-misses-an-expiry", "a feed does not tell that a key had ended, if it is overwritten before its sweep",
 		[]edit{{"protocol/recorder", "case existed && w.Horizon.Ends(old),", "case existed && !exists && w.Horizon.Ends(old),"}}},
 	{"feed-goes-by-the-old-horizon", "a feed misses the end of a key that the same write overwrites",

@@ -163,8 +163,7 @@ func (x *expiring) firstDue() mono.Time {
 		return mono.Never
 	}
 	const minute = 60_000_000
-	basis := l.basis(env.Instant)
-	now := basis.EndsUpTo()
+	now := p.Keys.EndsUpTo(p.times(env.Instant))
 	wait := min(int64(x.nextExpiry.Elapsed-now.Elapsed), minute)
 	if now.Wall != 0 {
 		wait = min(wait, int64(x.nextExpiry.Wall-now.Wall))

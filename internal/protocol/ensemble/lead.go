@@ -260,9 +260,10 @@ func (l *leadership) replicate(changes []table.Entry) {
 	m := &env.write
 	m.Ensemble, m.View, m.Epoch, m.Round = p.id, p.View.Version, l.epoch, l.round
 	m.Seq, m.Elapsed = p.Mark.Seq+1, p.Clock.At(env.Mileage)
-	watched, horizonBefore := l.feed.Wanted(), l.expiry.horizon
-	if watched {
-		l.feed.Write(m.Seq, changes, &p.Keys, horizonBefore, l.shownTimes(env.Instant))
+	var watched watch.Write
+	if l.feed.Wanted() {
+		watched = watch.Write{Seq: m.Seq, Changes: changes, Keys: &p.Keys, Horizon: l.expiry.horizon, Now: l.shownTimes(env.Instant)}
+		l.feed.Before(&watched)
 	}
 	for i := range changes {
 		if change := &changes[i]; change.Deletes() {
@@ -285,8 +286,8 @@ func (l *leadership) replicate(changes []table.Entry) {
 	p.draftAlong(changes...)
 	m.Write.Make(&p.Keys, changes)
 	m.save(p, p.Clock)
-	if watched {
-		l.feed.Applied(&p.Keys, horizonBefore, l.expiry.horizon, env.Now)
+	if watched.Keys != nil {
+		l.feed.After(&watched, l.expiry.horizon, env.Now)
 	}
 	env.recipients = env.recipients[:0]
 	for i := range l.followers {

@@ -233,12 +233,17 @@ func (p *Peer) Unsettled() (entries []table.Entry, all bool) {
 		return nil, p.lead != nil
 	}
 	m := p.lead.marks
-	for _, listed := range slices.Concat(m.parts.entries, m.commits.entries, m.remnants.entries) {
+	return p.stored(slices.Concat(m.parts.entries, m.commits.entries, m.remnants.entries)), !m.searching
+}
+
+// stored returns those of some entries that are still there.
+func (p *Peer) stored(list []unsettledEntry) (entries []table.Entry) {
+	for _, listed := range list {
 		if e, _ := p.Keys.Get(listed.name); e.Version == listed.seq {
 			entries = append(entries, e)
 		}
 	}
-	return entries, !m.searching
+	return entries
 }
 
 // unsettled lists entries of one kind: first those that were inherited, and then the others in the order of their writes.

@@ -47,11 +47,13 @@ func (p *Peer) Prefetch(step table.Step, use Use) {
 	case step == table.FromPeer:
 		prefetch.ToWrite(&l.peer, &l.nearFollowers)
 	case step == table.Onward && use == ForWrite:
+		l.feed.Prefetch()
 		prefetch.NextToWrite(l.waiters, 1)
 		prefetch.NextToWrite(l.undo.writes, 1)
 		prefetch.NextToWrite(l.undo.replaced, 4)
 	case step == table.Onward && use == ForAck && len(l.waiters) > 0:
 		// The write has yet to be committed, and this may do it.
+		l.feed.Prefetch()
 		prefetch.NextToWrite(l.waiters[:0], 1)
 		prefetch.NextToWrite(l.undo.writes[:0], 1)
 		prefetch.NextToWrite(l.undo.replaced[:0], min(len(l.undo.replaced), table.HintsPerRequest))

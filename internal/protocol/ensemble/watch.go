@@ -23,13 +23,9 @@ func (p *Peer) Watch(q *watch.Query) mono.Time {
 	if !l.feed.Wanted() {
 		l.feed = p.env.Hub.NewFeed(p.id)
 	}
-	if !q.IsWait() && !l.feed.FollowsParts() {
-		unsettled, all := p.Unsettled()
-		if !all {
-			q.Refuse() // A new leader needs a few ticks to find them.
-			return p.nextWatchedSweep()
-		}
-		l.feed.FollowParts(p.Mark.Seq, &p.Keys, l.expiry.horizon, unsettled, l.tickets.Undecided())
+	if !q.IsWait() && l.marks != nil && l.marks.searching {
+		q.Refuse() // A new leader needs a few ticks to find its parts.
+		return p.nextWatchedSweep()
 	}
 	l.admitQuery(p.env.Instant, q)
 	return p.nextWatchedSweep()
@@ -71,6 +67,9 @@ func (p *Peer) Join(at Instant, q *watch.Query) bool {
 
 func (l *leadership) admitQuery(at Instant, q *watch.Query) {
 	p := l.peer
+	if !q.IsWait() && l.marks != nil {
+		l.feed.FollowParts(p.Mark.Seq, &p.Keys, l.expiry.horizon, p.stored(l.marks.parts.entries), l.tickets.Undecided())
+	}
 	l.feed.Admit(q, &p.Keys, l.expiry.horizon, p.Mark.Seq, l.shownTimes(at))
 	l.publish()
 }

@@ -40,7 +40,7 @@ func (ds *OpenParts) addPoolOf(e table.Entry, d *followedPart, keys *table.Table
 	}
 	key := string(c.Pool)
 	if ds.pools[key] == nil {
-		ds.pools[key] = &fragilePool{turn: new(PoolTurn)}
+		put(&ds.pools, key, &fragilePool{turn: new(PoolTurn)})
 	}
 	if p := ds.pools[key]; p.listedBy != ds.opened {
 		d.Keys, p.listedBy = append(d.Keys, key), ds.opened
@@ -67,8 +67,11 @@ func (ds *OpenParts) reviewPools(events []PartEvent, keys *table.Table) []PartEv
 		if !kv.IsFragilePool(e) {
 			delete(ds.pools, key)
 		}
+		if ds.tx == nil {
+			ds.tx = new(kv.Txn)
+		}
 		ds.tx.Begin(kv.Basis{Keys: keys, Settled: true, Horizon: ds.horizon, CommittedHorizon: ds.horizon})
-		capacity, hangs := kv.Pools{Txn: &ds.tx}.Hangs(e)
+		capacity, hangs := kv.Pools{Txn: ds.tx}.Hangs(e)
 		shown, present := e.Shown()
 		if !present || ds.horizon.Ends(e) {
 			shown = table.Entry{}

@@ -2,6 +2,8 @@ package marks
 
 import (
 	"bytes"
+	"iter"
+	"slices"
 	"strconv"
 
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -70,19 +72,21 @@ type Hidden struct {
 	timed table.Entry
 }
 
-// OpenParts follows those of one table, from write to write.
+// OpenParts follows those of one table that concern its subscribers, from write to write. The zero OpenParts has none.
 type OpenParts struct {
 	parts map[string]*followedPart // by the name of the entry
 	// locks has those of tickets, by the request's key.
 	locks map[string]*OpenPart
 	// pools has those whose existence may come to hang on undecided requests.
 	pools map[string]*fragilePool
+	// count is the size of the three together, which spares fetching them while they are empty.
+	count int
 	// seq is the last write, and horizon the one that it left.
 	seq     table.Seq
 	horizon *table.Horizon
-	tx      kv.Txn
 	// opened counts the doubts that have begun.
 	opened uint64
+	tx     *kv.Txn
 }
 
 type followedPart struct {
@@ -91,11 +95,24 @@ type followedPart struct {
 	began table.Seq
 }
 
-// OpenPartsOf starts from a table as write seq has left it, and a list of its entries that has all its parts.
-func OpenPartsOf(seq table.Seq, keys *table.Table, horizon *table.Horizon, unsettled []table.Entry) *OpenParts {
-	ds := &OpenParts{parts: map[string]*followedPart{}, locks: map[string]*OpenPart{}, pools: map[string]*fragilePool{}}
-	ds.Follow(seq, unsettled, keys, horizon)
-	return ds
+// Adopt is for a new subscriber, and adds the parts and the locks that were nobody's concern. It is given all that a table has after a write.
+func (ds *OpenParts) Adopt(seq table.Seq, keys *table.Table, horizon *table.Horizon, parts []table.Entry, locked iter.Seq[string]) {
+	parts = slices.DeleteFunc(parts, func(e table.Entry) bool { return ds.parts[string(e.Key)] != nil })
+	ds.Follow(seq, parts, keys, horizon, func([]byte) bool { return true })
+	for key := range locked {
+		if ds.locks[key] == nil {
+			ds.FollowLock(key, kv.Locked)
+		}
+	}
+}
+
+func (ds *OpenParts) recount() { ds.count = len(ds.parts) + len(ds.locks) + len(ds.pools) }
+
+func put[V any](m *map[string]V, key string, v V) {
+	if *m == nil {
+		*m = map[string]V{}
+	}
+	(*m)[key] = v
 }
 
 // Open returns the beginnings of all the doubts that there are now, and the pools that hang on them.
@@ -116,15 +133,22 @@ func (ds *OpenParts) Open() (events []PartEvent) {
 
 // Settles notes the fate of a part, before the write that settles it is followed.
 func (ds *OpenParts) Settles(part []byte, committed bool, position table.Seq) {
+	if ds.count == 0 {
+		return
+	}
 	if d := ds.parts[string(part)]; d != nil {
 		d.Applied, d.Position = committed, position
 	}
 }
 
-// FollowLock takes in news of a request's key, and returns its event.
+// FollowLock takes in news of a request's key, and returns its event. That has no OpenPart for the end of a lock that was not followed.
 func (ds *OpenParts) FollowLock(key string, news kv.LockNews) PartEvent {
+	if news != kv.Locked && ds.count == 0 {
+		return PartEvent{}
+	}
+	defer ds.recount()
 	if news == kv.Locked {
-		ds.locks[key] = &OpenPart{Keys: []string{key}}
+		put(&ds.locks, key, &OpenPart{Keys: []string{key}})
 		return PartEvent{OpenPart: ds.locks[key], Kind: KeyLocks}
 	}
 	event := PartEvent{OpenPart: ds.locks[key], Kind: KeyUnlocks}
@@ -135,39 +159,56 @@ func (ds *OpenParts) FollowLock(key string, news kv.LockNews) PartEvent {
 }
 
 // Follow takes in a write that the table already has, and returns its events. Those of different doubts are in no order.
-func (ds *OpenParts) Follow(seq table.Seq, changes []table.Entry, keys *table.Table, horizon *table.Horizon) (events []PartEvent) {
-	if len(ds.parts)+len(ds.pools) == 0 && !keys.HasParts() {
-		return nil
-	}
+// It passes over a new part unless one of its keys, or the pool of one, is watched.
+func (ds *OpenParts) Follow(seq table.Seq, changes []table.Entry, keys *table.Table, horizon *table.Horizon, watches func(key []byte) bool) (events []PartEvent) {
 	if ds.seq = seq; ds.horizon != horizon {
 		ds.horizon = horizon
 		for _, d := range ds.parts {
 			ds.noteEnds(d)
 		}
 	}
-	for _, change := range changes {
-		if old := ds.parts[string(change.Key)]; old != nil {
-			delete(ds.parts, string(change.Key))
-			ds.dropFirmPools(old)
-			events = append(events, PartEvent{OpenPart: &old.OpenPart, Kind: PartSettles, Hindsight: &old.Hindsight})
+	for i := range changes {
+		change := &changes[i]
+		if ds.count > 0 && table.IsReserved(change.Key) {
+			if old := ds.parts[string(change.Key)]; old != nil {
+				delete(ds.parts, string(change.Key))
+				ds.dropFirmPools(old)
+				events = append(events, PartEvent{OpenPart: &old.OpenPart, Kind: PartSettles, Hindsight: &old.Hindsight})
+			}
 		}
 		if change.Form() == table.PartForm {
-			events = append(events, PartEvent{OpenPart: ds.addPart(change, keys), Kind: PartOpens})
+			if d := ds.addPart(*change, keys, watches); d != nil {
+				events = append(events, PartEvent{OpenPart: d, Kind: PartOpens})
+			}
 		}
 	}
-	return ds.reviewPools(events, keys)
+	if ds.count > 0 || len(events) > 0 {
+		events = ds.reviewPools(events, keys)
+		ds.recount()
+	}
+	return events
 }
 
-func (ds *OpenParts) addPart(part table.Entry, keys *table.Table) *OpenPart {
+func (ds *OpenParts) addPart(part table.Entry, keys *table.Table, watches func(key []byte) bool) *OpenPart {
+	marks, watched := make([]table.Mark, 0, table.UsualKeys), false
+	for _, key := range table.KeysOfPart(part) {
+		marked, _ := keys.Get(key)
+		m := table.ReadMark(marked)
+		base, intent := table.ReadClaim(m.Base), table.ReadClaim(m.Intent)
+		watched = watched || watches(key) || base.Amount != 0 && watches(base.Pool) || intent.Amount != 0 && watches(intent.Pool)
+		marks = append(marks, m)
+	}
+	if !watched {
+		return nil
+	}
 	d := &followedPart{began: ds.seq}
 	ds.opened++
 	hide := func(e table.Entry) Hidden {
 		_, present := e.Shown()
 		return Hidden{Present: present, Pool: ds.addPoolOf(e, d, keys), timed: table.Entry{Version: e.Version, Expiry: e.Expiry}}
 	}
-	for _, key := range table.KeysOfPart(part) {
-		marked, _ := keys.Get(key)
-		m := table.ReadMark(marked)
+	for _, m := range marks {
+		key := m.Base.Key
 		k := MarkedKey{string(key), m.IsWritten() && !(m.Base.Deletes() && m.Intent.Deletes()), hide(m.Base), hide(m.Intent), nil}
 		if c := table.ReadClaim(m.Intent); m.Takes() {
 			k.Taken = &table.Entry{Key: bytes.Clone(c.Pool), Value: strconv.AppendInt(nil, c.Capacity, 10)}
@@ -182,7 +223,7 @@ func (ds *OpenParts) addPart(part table.Entry, keys *table.Table) *OpenPart {
 		}
 	}
 	ds.noteEnds(d)
-	ds.parts[string(part.Key)] = d
+	put(&ds.parts, string(part.Key), d)
 	return &d.OpenPart
 }
 

@@ -4,7 +4,7 @@
 // News passes through three stages, so that a write never waits for a subscriber:
 //
 //   - A Feed belongs to one leadership of one ensemble, and exists only while somebody listens. Under
-//     the leader's locks it copies each write, and posts the copy once the write is committed.
+//     the leader's locks it copies what concerns its subscribers, and posts that once the write is committed.
 //   - The node's Hub takes what was posted, outside those locks. It works out which keys have expired,
 //     encodes each write once for each prefix that it touches, and queues it for the subscribers.
 //   - A Subscriber's queue is drained by its connection. If the queue outgrows its limit, the
@@ -20,33 +20,46 @@ import (
 	"sync/atomic"
 
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/base/prefetch"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/marks"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/table"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
 // Feed is the writes of one leadership, from when the first subscriber came. The leader calls its
 // methods with the ensemble's lock held.
 type Feed struct {
+	// Prefetch relies on the order of the fields.
 	Ensemble quorum.EnsembleID
 	hub      *Hub
 	// queries counts those that Admit has taken and the hub has not dropped. Only Admit raises it.
 	queries atomic.Int32
 	// starting counts the watches among those that the hub has yet to give a topic.
 	starting atomic.Int32
+	// unfiltered counts those for whose sake the hub must hear of every write: the waits, and the watches until they have no pin.
+	unfiltered atomic.Int32
+	// posted is the last write that is committed. The hub has all that it needs of those up to it.
+	posted atomic.Uint64
 	// uncommitted is in the order of seqs.
 	uncommitted []record
 
-	// doubts is nil until the first watch, and making is the write between Write and Applied, made at now.
-	doubts *marks.OpenParts
-	making []table.Entry
-	now    table.Times
-	sums   summing
+	// hasWatched is set from the first watch on, and doubts is kept up to date from then.
+	hasWatched bool
+	doubts     marks.OpenParts
+	sums       summing
 
 	// audience belongs to the hub. That takes topicsMu to add or remove a topic or a wait, for the sake of Watches and HearsOfEnd.
-	audience
 	topicsMu sync.Mutex
+	audience
+}
+
+// Prefetch starts loading what a write will use. The feed may be nil.
+func (f *Feed) Prefetch() {
+	if f != nil {
+		prefetch.ToWrite(&f.Ensemble, &f.sole)
+	}
 }
 
 // record is one piece of news for the hub: a write or news of a lock, a query that starts or ends, or the end of a feed.
@@ -137,35 +150,35 @@ func (f *Feed) Settles(part []byte, committed bool, position table.Seq) {
 	f.doubts.Settles(part, committed, position)
 }
 
-// FollowsParts reports whether the feed is Wanted, and has been since a FollowParts. Only then may it be a kv.Audience, or be
-// given a watch while there are parts or locks.
-func (f *Feed) FollowsParts() bool { return f.Wanted() && f.doubts != nil }
+// FollowsParts reports whether the feed is Wanted, and has been since a FollowParts. Only then may it be a kv.Audience.
+func (f *Feed) FollowsParts() bool { return f.Wanted() && f.hasWatched }
 
-// FollowParts is given entries that include all the table's parts, and the keys of undecided requests.
-func (f *Feed) FollowParts(seq table.Seq, keys *table.Table, horizon *table.Horizon, unsettled []table.Entry, locked iter.Seq[string]) {
-	f.doubts = marks.OpenPartsOf(seq, keys, horizon, unsettled)
-	for key := range locked {
-		f.doubts.FollowLock(key, kv.Locked)
-	}
+// FollowParts must come just before a watch is admitted, unless there are no parts or locks. It is given all the table's parts,
+// and the keys of undecided requests.
+func (f *Feed) FollowParts(seq table.Seq, keys *table.Table, horizon *table.Horizon, parts []table.Entry, locked iter.Seq[string]) {
+	f.doubts.Adopt(seq, keys, horizon, parts, locked)
 }
 
 // NoteLock takes in news of a request's key, given the last write. It waits in line with the writes.
 func (f *Feed) NoteLock(seq table.Seq, key string, news kv.LockNews, now mono.Time) {
-	event := f.doubts.FollowLock(key, news)
-	f.uncommitted = append(f.uncommitted, record{kind: written, feed: f, seq: seq, madeAt: now, doubts: []marks.PartEvent{event}})
+	if news == kv.Locked && !f.Watches([]byte(key)) {
+		return
+	}
+	if event := f.doubts.FollowLock(key, news); event.OpenPart != nil {
+		f.uncommitted = append(f.uncommitted, record{kind: written, feed: f, seq: seq, madeAt: now, doubts: []marks.PartEvent{event}})
+	}
 }
 
 // Admit starts a query at the leader's present state, which is that after write seq. The state may
 // not be committed yet, so the query waits in line with the writes. Now is as for dated.
 func (f *Feed) Admit(q *Query, keys *table.Table, horizon *table.Horizon, seq table.Seq, now table.Times) {
 	f.queries.Add(1)
+	f.unfiltered.Add(1)
 	r := record{kind: queryStarts, feed: f, seq: seq, query: q}
 	if q.IsWait() {
 		r.differs = q.differs(keys, horizon)
 	} else {
-		if f.doubts == nil {
-			f.doubts = marks.OpenPartsOf(seq, keys, horizon, nil)
-		}
+		f.hasWatched = true
 		f.starting.Add(1)
 		snapshot := keys.Snapshot()
 		r.snapshot, r.takenAt, r.doubts = &snapshot, now, f.doubts.Open()
@@ -175,28 +188,46 @@ func (f *Feed) Admit(q *Query, keys *table.Table, horizon *table.Horizon, seq ta
 	f.uncommitted = append(f.uncommitted, r)
 }
 
-// Write notes a write that is about to be applied to keys, whose horizon is given. Now is as for dated.
-func (f *Feed) Write(seq table.Seq, changes []table.Entry, keys *table.Table, horizon *table.Horizon, now table.Times) {
-	const perEntry = 24
-	// Applied takes off what the table then holds, which leaves the entries that were replaced.
-	size, retires := 0, keys.Bytes()
-	for _, change := range changes {
+// A Write is one that the leader is making.
+type Write struct {
+	Seq     table.Seq
+	Changes []table.Entry
+	Keys    *table.Table
+	// Horizon is the one before it, and Now is as for dated.
+	Horizon *table.Horizon
+	Now     table.Times
+
+	// seen has the changes that the hub is to get, encoded. Retires is as for a record, and zero if the write is filtered.
+	seen    []byte
+	retires int
+}
+
+// Before is called before a write is applied to its keys.
+func (f *Feed) Before(w *Write) {
+	unfiltered := f.unfiltered.Load() > 0
+	if unfiltered {
+		// After takes off what the table then holds, which leaves the entries that were replaced.
+		w.retires = w.Keys.Bytes()
+	}
+	for i := range w.Changes {
+		change := &w.Changes[i]
 		n := len(change.Key) + len(change.Value)
-		size += n + perEntry
-		retires += n + copiedPerChange + 2*min(n, longestPacked)
-	}
-	encoded := make([]byte, 0, size)
-	r := record{kind: written, feed: f, seq: seq, retires: retires}
-	for _, change := range changes {
-		if shown, visible := asSeen(change, keys, horizon); visible {
-			encoded = dated(shown, now).Append(encoded)
+		if unfiltered {
+			w.retires += n + copiedPerChange + 2*min(n, longestPacked)
 		}
-		if f.doubts != nil && (change.Kind != table.Plain || keys.HasRecords()) {
-			f.sums.expect(change, keys, horizon, f)
+		if table.IsReserved(change.Key) {
+			continue
+		}
+		watched := f.Watches(change.Key)
+		if watched || unfiltered {
+			if shown, visible := asSeen(*change, w.Keys, w.Horizon); visible {
+				w.seen = dated(shown, w.Now).Append(slices.Grow(w.seen, n+frame.Overhead))
+			}
+		}
+		if f.hasWatched && (change.Kind != table.Plain || w.Keys.HasRecords()) {
+			f.sums.expect(change, watched, w.Keys, w.Horizon, f)
 		}
 	}
-	r.changes, f.making, f.now = encoded, changes, now
-	f.uncommitted = append(f.uncommitted, r)
 }
 
 // dated returns an entry as a frame has it, with a time of day for its timer. Now must have one, if only a guess.
@@ -239,19 +270,23 @@ func seenVersion(key []byte, keys *table.Table, horizon *table.Horizon) table.Se
 	return 0
 }
 
-// Applied follows Write, once keys has the write. The horizons are those before and after it.
-func (f *Feed) Applied(keys *table.Table, before, after *table.Horizon, now mono.Time) {
-	r := &f.uncommitted[len(f.uncommitted)-1]
-	r.retires -= keys.Bytes()
-	if before != after {
-		r.ending = keys.Ending(before, after)
+// After follows Before, once the keys have the write. It is given the horizon that this leaves.
+func (f *Feed) After(w *Write, horizon *table.Horizon, now mono.Time) {
+	r := record{kind: written, feed: f, seq: w.Seq, changes: w.seen, madeAt: now}
+	if w.retires > 0 {
+		r.retires = w.retires - w.Keys.Bytes()
 	}
-	if f.doubts != nil {
-		r.doubts = f.doubts.Follow(r.seq, f.making, keys, after)
-		dateAll(r.doubts, f.now)
-		r.changes = f.sums.appendNews(r.changes, r.seq, keys, after)
+	if w.Horizon != horizon {
+		r.ending = w.Keys.Ending(w.Horizon, horizon)
 	}
-	r.madeAt, f.making = now, nil
+	if f.hasWatched {
+		r.doubts = f.doubts.Follow(w.Seq, w.Changes, w.Keys, horizon, f.Watches)
+		dateAll(r.doubts, w.Now)
+		r.changes = f.sums.appendNews(r.changes, w.Seq, w.Keys, horizon)
+	}
+	if w.retires > 0 || r.ending != nil || len(r.changes)+len(r.doubts) > 0 {
+		f.uncommitted = append(f.uncommitted, r)
+	}
 }
 
 // UncommittedSince returns when the first write was made that is not committed yet, or else now. Its client may have been told
@@ -270,12 +305,10 @@ func (f *Feed) Commit(committed table.Seq) bool {
 	for ready < len(f.uncommitted) && f.uncommitted[ready].seq <= committed {
 		ready++
 	}
-	if ready == 0 {
-		return true
-	}
-	if !f.hub.offer(f.uncommitted[:ready]) {
+	if ready > 0 && !f.hub.offer(f.uncommitted[:ready]) {
 		return false
 	}
+	f.posted.Store(uint64(committed))
 	f.uncommitted = slices.Delete(f.uncommitted, 0, ready)
 	return true
 }

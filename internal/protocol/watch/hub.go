@@ -41,7 +41,10 @@ type Hub struct {
 
 // audience is who listens to a feed.
 type audience struct {
-	topics map[string]*topic
+	// sole is the topic if there is just one, which spares fetching the map.
+	solePrefix string
+	sole       *topic
+	topics     map[string]*topic
 	// lengths lists the length of each topic's prefix, once, so that a key is matched by a few lookups.
 	lengths  []int
 	waits    map[string]map[*Query]struct{} // by key
@@ -51,8 +54,9 @@ type audience struct {
 	// delivered is the last write that the topics have been given, and backlogs counts those that have one.
 	delivered table.Seq
 	backlogs  int
-	// vouchedAt is up to when the feed was complete at the last mark, or zero.
+	// vouchedAt is up to when the feed was complete at the last mark, or zero. Vouched is what it had posted by then.
 	vouchedAt mono.Time
+	vouched   table.Seq
 }
 
 // topic is the watches of one prefix in one feed.
@@ -148,6 +152,7 @@ func (h *Hub) Mark(now mono.Time, current func(*Feed) mono.Time) {
 	h.Deliver()
 	for f := range h.watched {
 		f.vouchedAt = min(now, current(f))
+		f.vouched = table.Seq(f.posted.Load())
 	}
 	h.Deliver()
 
@@ -185,7 +190,7 @@ func (h *Hub) Mark(now mono.Time, current func(*Feed) mono.Time) {
 }
 
 func (h *Hub) deliverWrite(r *record) {
-	for changes := codec.NewReader(r.changes); changes.More(); {
+	for changes := codec.NewReader(r.changes); r.feed.waits != nil && changes.More(); {
 		r.feed.endWaits(h, table.ReadEntry(&changes).Key)
 	}
 	f, changes := r.feed, slices.Clip(r.changes)
@@ -195,7 +200,7 @@ func (h *Hub) deliverWrite(r *record) {
 			changes = table.Entry{Key: key}.Append(changes)
 		}
 	})
-	f.pinning = slices.DeleteFunc(f.pinning, func(q *Query) bool { return !q.subscriber.grow(q.pin, r.retires) })
+	f.unpin(func(q *Query) bool { return !q.subscriber.grow(q.pin, r.retires) })
 	f.delivered = r.seq
 	// A change is copied for each prefix that it has, and subscribers choose how many those are.
 	if len(changes)*len(f.lengths) > chunkBytes {
@@ -229,6 +234,14 @@ func (h *Hub) deliverWrite(r *record) {
 	}
 	clear(h.touched)
 	h.touched = h.touched[:0]
+}
+
+// unpin takes some watches off those that are pinning.
+func (f *Feed) unpin(done func(*Query) bool) {
+	if before := len(f.pinning); before > 0 {
+		f.pinning = slices.DeleteFunc(f.pinning, done)
+		f.unfiltered.Add(int32(len(f.pinning) - before))
+	}
 }
 
 func (h *Hub) touch(t *topic) {
@@ -281,6 +294,12 @@ func (a *audience) match(changes []byte, visit func(t *topic, entry []byte)) {
 }
 
 func topicsOf[Key string | []byte](a *audience, key Key, visit func(*topic)) {
+	if n := len(a.solePrefix); a.sole != nil {
+		if n <= len(key) && string(key[:n]) == a.solePrefix {
+			visit(a.sole)
+		}
+		return
+	}
 	for _, length := range a.lengths {
 		if length > len(key) {
 			continue
@@ -305,6 +324,7 @@ func (h *Hub) start(r *record) {
 	}
 	if r.differs || !q.current() {
 		f.queries.Add(-1)
+		f.unfiltered.Add(-1)
 		q.Refuse()
 		return
 	}
@@ -358,10 +378,11 @@ func (h *Hub) drop(q *Query) {
 	q.feed = nil
 	if q.IsWait() {
 		f.removeWait(q)
+		f.unfiltered.Add(-1)
 	} else {
 		h.leave(f, q)
 		f.removeWatch(q)
-		f.pinning = slices.DeleteFunc(f.pinning, func(other *Query) bool { return other == q })
+		f.unpin(func(other *Query) bool { return other == q })
 	}
 	if len(f.topics) == 0 {
 		delete(h.watched, f)
@@ -398,6 +419,7 @@ func (f *Feed) addWatch(q *Query) *topic {
 	if t == nil {
 		t = new(topic)
 		f.topics[q.prefix] = t
+		f.findSole()
 	}
 	t.watches = append(t.watches, q)
 	if !slices.Contains(f.lengths, len(q.prefix)) {
@@ -415,12 +437,20 @@ func (f *Feed) removeWatch(q *Query) {
 		return
 	}
 	delete(f.topics, q.prefix)
+	f.findSole()
 	for prefix := range f.topics {
 		if len(prefix) == len(q.prefix) {
 			return
 		}
 	}
 	f.lengths = slices.DeleteFunc(f.lengths, func(length int) bool { return length == len(q.prefix) })
+}
+
+func (a *audience) findSole() {
+	if a.solePrefix, a.sole = "", nil; len(a.topics) == 1 {
+		for a.solePrefix, a.sole = range a.topics {
+		}
+	}
 }
 
 func (f *Feed) addWait(q *Query) {

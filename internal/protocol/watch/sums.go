@@ -39,22 +39,27 @@ func isSums(e table.Entry) bool {
 type summing struct {
 	// before has what subscribers know of those that it may change, or nil if they may know less.
 	before map[string]*frame.Sums
-	tx     kv.Txn
+	tx     *kv.Txn
 }
 
-// expect is told of each change before it is applied.
-func (s *summing) expect(change table.Entry, keys *table.Table, horizon *table.Horizon, a kv.Audience) {
+func (s *summing) begin() {
 	if s.before == nil {
-		s.before = map[string]*frame.Sums{}
+		s.before, s.tx = map[string]*frame.Sums{}, new(kv.Txn)
 	}
-	old, _ := keys.Get(change.Key)
-	old, change = old.Unmarked(), change.Unmarked()
-	if _, known := s.before[string(change.Key)]; !known && (old.IsPool() || change.IsPool()) && a.Watches(change.Key) {
-		sums := sumsOf(&s.tx, change.Key, keys, horizon)
-		s.before[string(change.Key)] = &sums
+}
+
+// expect is told of each change before it is applied, and whether its key is watched.
+func (s *summing) expect(change *table.Entry, watched bool, keys *table.Table, horizon *table.Horizon, a kv.Audience) {
+	var old table.Entry
+	keys.Before(change, &old)
+	old, made := old.Unmarked(), change.Unmarked()
+	if _, known := s.before[string(change.Key)]; !known && watched && (old.IsPool() || made.IsPool()) {
+		s.begin()
+		s.before[string(change.Key)] = new(sumsOf(s.tx, change.Key, keys, horizon))
 	}
 	// Nothing is written to a pool when its claim ends.
-	if pool := table.ReadClaim(old).Pool; old.Form() == table.ClaimForm && old.Expiry != 0 && (change.Deletes() || horizon.Ends(old)) && a.Watches(pool) {
+	if pool := table.ReadClaim(old).Pool; old.Form() == table.ClaimForm && old.Expiry != 0 && (made.Deletes() || horizon.Ends(old)) && a.Watches(pool) {
+		s.begin()
 		s.before[string(pool)] = nil
 	}
 }
@@ -65,7 +70,7 @@ func (s *summing) appendNews(entries []byte, seq table.Seq, keys *table.Table, h
 		return entries
 	}
 	for _, pool := range slices.Sorted(maps.Keys(s.before)) {
-		if before, now := s.before[pool], sumsOf(&s.tx, []byte(pool), keys, horizon); before == nil || now != *before {
+		if before, now := s.before[pool], sumsOf(s.tx, []byte(pool), keys, horizon); before == nil || now != *before {
 			entries = sumsEntry([]byte(pool), now, seq).Append(entries)
 		}
 	}

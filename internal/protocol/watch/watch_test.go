@@ -34,9 +34,10 @@ func (l *leader) admit(q *Query) {
 func (l *leader) write(key string, size int) (taken bool) {
 	l.seq++
 	change := table.Entry{Key: []byte(key), Value: make([]byte, size), Version: l.seq}
-	l.feed.Write(l.seq, []table.Entry{change}, &l.keys, nil, table.Times{})
+	w := Write{Seq: l.seq, Changes: []table.Entry{change}, Keys: &l.keys}
+	l.feed.Before(&w)
 	l.keys.Apply(change)
-	l.feed.Applied(&l.keys, nil, nil, 1)
+	l.feed.After(&w, nil, 1)
 	return l.feed.Commit(l.seq)
 }
 
@@ -75,6 +76,23 @@ func TestNothingIsLeftBehind(t *testing.T) {
 	f := l.feed
 	if f.Wanted() || l.hub.Active() || loan != 0 || len(f.waits)+len(f.topics)+len(f.lengths)+len(l.hub.watched) > 0 {
 		t.Errorf("wanted=%t active=%t loan=%d audience=%+v", f.Wanted(), l.hub.Active(), loan, f.audience)
+	}
+}
+
+func TestTheHubHearsNothingOfKeysThatNobodyFollows(t *testing.T) {
+	l := newLeader()
+	s := l.subscriber(new(int))
+	l.admit(s.Watch(0, "seat"))
+	l.admit(s.Wait(0, 1, []Seen{{Key: "awaited"}}))
+	l.hub.Deliver()
+	drain(s)
+	l.write("awaited", 1)
+	l.hub.Deliver()
+	if l.write("other", 1); len(l.hub.inbox) != 0 {
+		t.Error("the hub has been given a write that concerns nobody")
+	}
+	if l.write("seat", 1); len(l.hub.inbox) != 1 {
+		t.Error("the hub lacks a watched write")
 	}
 }
 

@@ -110,7 +110,7 @@ func (q *Query) position() table.Seq {
 	if b := q.feed.topics[q.prefix].backlog; b != nil {
 		return b.writes[0].first - 1
 	}
-	return q.feed.delivered
+	return max(q.feed.delivered, q.feed.vouched)
 }
 
 // Withholds reports whether any topic has a backlog. It must not overlap with the hub's work.

@@ -78,9 +78,10 @@ func (n *watchedNode) put(name any, value []byte) {
 	if value != nil {
 		change.Value, change.Version = value, n.seq
 	}
-	n.feed.Write(n.seq, []table.Entry{change}, n.table, nil, table.Times{})
+	w := watch.Write{Seq: n.seq, Changes: []table.Entry{change}, Keys: n.table}
+	n.feed.Before(&w)
 	n.table.Apply(change)
-	n.feed.Applied(n.table, nil, nil, 1)
+	n.feed.After(&w, nil, 1)
 	n.feed.Commit(n.seq)
 }
 

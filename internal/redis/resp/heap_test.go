@@ -45,9 +45,10 @@ func (n *watchedNode) put(key string, value []byte) {
 	n.with(func() {
 		n.seq++
 		keys, change := &n.tables[watchedEnsemble], table.Entry{Key: []byte(key), Value: value, Version: n.seq}
-		n.feed.Write(n.seq, []table.Entry{change}, keys, nil, table.Times{})
+		w := watch.Write{Seq: n.seq, Changes: []table.Entry{change}, Keys: keys}
+		n.feed.Before(&w)
 		keys.Apply(change)
-		n.feed.Applied(keys, nil, nil, 1)
+		n.feed.After(&w, nil, 1)
 		n.feed.Commit(n.seq)
 		n.hub.Mark(fakeNow, func(*watch.Feed) mono.Time { return 0 })
 	})

@@ -66,6 +66,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [F65](f65-a-raised-limit-keeps-a-show-out.md) | after a fan's limit had been raised, a deleted show could not be imported |
 | [F66](f66-import-in-the-image.md) | `tutti import` failed in the shipped image |
 | [F68](f68-the-manuals-consumer.md) | one binary value stopped the manual's Python consumer for good |
+| [F69, F70, F76](f69-feeds-and-watches-beside-positions.md) | beside a subscriber, a feed had a wrong version and lacked pools' entries, and a pool came without its sums |
 | [F71](f71-reading-pending-entries-again.md) | deliveries of a feed's entries were not counted as in Redis |
 | [F45](f45-pending-entries-stalled-a-node.md), [F46 and F67](f46-fetches-without-a-bound.md), [F75](f75-sure-questions-waited.md) | what a feed's readers cost a node and a gateway, and reads over slow links |
 | [F201 and F202](f201-counts-and-refunds-in-a-vote.md) | large releases and partial refunds were refused at `--max-writes` |

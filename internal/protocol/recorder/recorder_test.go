@@ -140,10 +140,6 @@ func TestARequestIsRecordedWithTheVersionOfItsPosition(t *testing.T) {
 	}
 }
 
-type opFunc func(*kv.Txn)
-
-func (f opFunc) Run(tx *kv.Txn) { f(tx) }
-
 func TestEachTakeGivesItsPoolAnEntry(t *testing.T) {
 	for _, ended := range []bool{false, true} {
 		l := newLeader()

@@ -125,6 +125,7 @@ func (g *gateway) checkPassing(first, second *piped) {
 	}
 	all := func(p *piped) []string { return slices.Concat(p.reads, p.writes, p.takes) }
 	shows := meet(all(first), slices.Concat(second.writes, second.frees), 0) || meet(slices.Concat(first.reads, first.writes), second.takes, 0)
+	spoils := second.isWrite() && meet(first.writes, second.reads, 0)
 	sharesSlot := meet(all(first), all(second), len("{a}"))
 	switch {
 	case first.from == second.from:
@@ -138,7 +139,7 @@ func (g *gateway) checkPassing(first, second *piped) {
 		g.require(first.id < second.id || !inOrder, "%v overtakes %v", first, second)
 	case sharesSlot && second.isWrite() && second.from.hangsUp <= first.arrived:
 		g.require(false, "%v passes %v, whose caller had hung up", first, second)
-	case shows && second.enteredAt < first.enteredAt:
+	case (shows || spoils) && second.enteredAt < first.enteredAt:
 		keys := namedByBoth(first, second)
 		g.require(first.enteredAt < second.launchedAt || second.pace == admission.Slow && len(keys) == 0, "%v passes %v, which was on its way", first, second)
 		g.require(g.mayPassUnsent(first, second, keys), "%v passes %v, which had been taken in", first, second)
@@ -149,7 +150,11 @@ func (p *piped) names(key string) bool { return slices.Contains(strings.Fields(p
 
 // namedByBoth returns the keys of a write under which a command must wait for it.
 func namedByBoth(p, write *piped) []string {
-	return slices.DeleteFunc(slices.Concat(write.writes, write.takes), func(key string) bool {
+	return slices.DeleteFunc(slices.Concat(write.writes, write.takes, write.reads), func(key string) bool {
+		onlyChecked := !slices.Contains(write.writes, key) && slices.Contains(write.reads, key)
+		if onlyChecked && (!write.isWrite() || !slices.Contains(p.writes, key)) {
+			return true
+		}
 		bothTake := slices.Contains(p.takes, key) && slices.Contains(write.takes, key)
 		return !p.names(key) || !write.names(key) || bothTake
 	})
@@ -179,10 +184,10 @@ func (g *gateway) graceOf(key string, at time.Duration) time.Duration {
 
 // noteLoads is for a command that has just been taken in.
 func (g *gateway) noteLoads(p *piped) {
-	for _, key := range slices.Concat(p.writes, p.takes) {
+	for _, key := range slices.Concat(p.writes, p.takes, p.reads) {
 		writers, writes := map[*connection]int{}, []*piped{}
 		for _, w := range g.commands {
-			if w.enteredAt != 0 && !w.over && slices.Contains(slices.Concat(w.writes, w.takes), key) {
+			if w.enteredAt != 0 && !w.over && w.isWrite() && slices.Contains(slices.Concat(w.writes, w.takes, w.reads), key) {
 				writers[w.from]++
 				writes = append(writes, w)
 			}

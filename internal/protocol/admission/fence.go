@@ -24,7 +24,7 @@ const (
 // Fence makes a client's own timeout final. Such a client may go on to read its key on another connection, and need not
 // have given any sign of leaving. So a command waits until these earlier writes have applied or never will:
 //
-//   - those that name one of its keys, except for unsent ones that came within Grace, or with others by which a connection loads that key;
+//   - those that change one of its keys or check one that it changes, except for unsent ones that came within Grace, or with others by which a connection loads that key;
 //   - those that have been launched as Prompt, and may change what it sees without naming it, as a claim's release changes a pool;
 //   - all others of its slots that have been launched, unless their clients are its own, or are seen to be there still.
 //

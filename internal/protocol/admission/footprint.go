@@ -38,9 +38,18 @@ type Use struct {
 	access Access
 }
 
-// Add notes an access to a key.
+// Add notes an access to a key. A write takes the place of a read that has come shortly before, as a seat's check does.
 func (f *Footprint) Add(a Access, key []byte) {
-	*f = append(*f, Use{xxh3.Hash(key), uint16(slot.Of(key)), a})
+	const shortly = 16
+	u := Use{xxh3.Hash(key), uint16(slot.Of(key)), a}
+	if a == Sets || a == Writes {
+		latest := (*f)[max(len(*f)-shortly, 0):]
+		if at := slices.Index(latest, Use{u.key, u.slot, Reads}); at >= 0 {
+			latest[at] = u
+			return
+		}
+	}
+	*f = append(*f, u)
 }
 
 // AddSlots notes a read of the slots from first to last.
@@ -111,6 +120,8 @@ const (
 	noClass class = iota
 	writesOfKey
 	takesOfKey
+	// checksOfKey is the writes that only read the key. A change of it can make them fail.
+	checksOfKey
 	releasesInSlot
 	scriptsInSlot
 	promptInSlot
@@ -120,24 +131,27 @@ const (
 // allInSlot has every launched write of a slot.
 var allInSlot = []class{promptInSlot, slowInSlot}
 
-func (c class) isOfKey() bool { return c <= takesOfKey }
+func (c class) isOfKey() bool { return c <= checksOfKey }
 
-// conflicts says to which classes an access belongs, and which it must follow. It is in that of its key from the start,
+// conflicts says to which classes an access belongs, if its command writes, and which it must follow. It is in that of its key from the start,
 // and in those of its slot once it has been launched as Prompt.
 var conflicts = [...]struct {
 	ofKey           class
 	ofSlot, follows []class
 }{
-	Reads:      {noClass, nil, changesOfKey},
+	Reads:      {checksOfKey, nil, changesOfKey},
 	Glances:    {noClass, nil, []class{writesOfKey, takesOfKey, promptInSlot}},
 	ReadsSlot:  {noClass, nil, []class{promptInSlot}},
-	Sets:       {writesOfKey, []class{promptInSlot}, changesOfKey},
-	Writes:     {writesOfKey, []class{releasesInSlot, promptInSlot}, changesOfKey},
-	Takes:      {takesOfKey, []class{promptInSlot}, []class{writesOfKey, releasesInSlot, scriptsInSlot}},
+	Sets:       {writesOfKey, []class{promptInSlot}, usesOfKey},
+	Writes:     {writesOfKey, []class{releasesInSlot, promptInSlot}, usesOfKey},
+	Takes:      {takesOfKey, []class{promptInSlot}, []class{checksOfKey, writesOfKey, releasesInSlot, scriptsInSlot}},
 	WritesSlot: {noClass, []class{scriptsInSlot, promptInSlot}, []class{promptInSlot}},
 }
 
-var changesOfKey = []class{writesOfKey, takesOfKey, releasesInSlot, scriptsInSlot}
+var (
+	changesOfKey = []class{writesOfKey, takesOfKey, releasesInSlot, scriptsInSlot}
+	usesOfKey    = append([]class{checksOfKey}, changesOfKey...)
+)
 
 // name returns a number for a class of the use's key or slot.
 func (u Use) name(c class) uint64 {

@@ -2,71 +2,220 @@ package e2e
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"os/exec"
+	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
+)
+
+var (
+	linkRate = flag.Int("link", 4, "megabytes a second that a node can send in BenchmarkOverloadOfAHotPool")
+	hotRate  = flag.Int("hot-orders", 1500, "orders a second for the hot pool there")
 )
 
 // BenchmarkOverloadOfOrders offers several times as many orders as five nodes on one core can take, through more and more Go clients.
 // Each client is then a modest one, as each of a large shop's gateways is.
 func BenchmarkOverloadOfOrders(b *testing.B) {
-	const perSecond, lasting = 3000, 12 * time.Second
 	for _, count := range []int{1, 24, 100} {
 		b.Run(fmt.Sprint("clients-", count), func(b *testing.B) {
-			s := newStorm(b, false, 0)
-			clients := make([]*client.Client, count)
-			for i := range clients {
-				c, err := client.Dial(b.Context(), client.Options{Addrs: s.Address()})
-				devtest.Must(b, err)
-				defer c.Close()
-				clients[i] = c
-			}
-			var sold, unpaid, unknown atomic.Int64
-			var fans sync.WaitGroup
-			began := time.Now()
-			for fan := range perSecond * int(lasting.Seconds()) {
-				time.Sleep(time.Until(began.Add(time.Duration(fan) * time.Second / perSecond)))
-				fans.Go(func() {
-					c := clients[fan%count]
-					hold, pay := orderOf(fan)
-					if _, err := c.Submit(b.Context(), client.Request{Key: fmt.Sprint("hold:", fan)}, hold); errors.Is(err, client.ErrNotApplied) {
-						return
-					} else if err != nil {
-						unknown.Add(1)
-						return
-					}
-					time.Sleep(500 * time.Millisecond)
-					if _, err := c.Submit(b.Context(), client.Request{Key: fmt.Sprint("pay:", fan)}, pay); err != nil {
-						unpaid.Add(1)
-					} else {
-						sold.Add(1)
-					}
-				})
-			}
-			fans.Wait()
-			b.ReportMetric(float64(sold.Load())/lasting.Seconds(), "sold/s")
-			b.ReportMetric(float64(unpaid.Load()), "payments-failed")
-			b.ReportMetric(float64(unknown.Load()), "holds-unknown")
+			dialSellers(b, newStorm(b, false, 0).Cluster, count).offer(b, "fan", 3000, 12*time.Second, anyRow).report(b, "")
 		})
 	}
 }
 
+// BenchmarkOverloadThroughAFreeze stops a node for three seconds of such an overload, beside a light sale. It reports
+// how long after the overload's end that sale last had a half second whose p99 was over twice the calm one.
+func BenchmarkOverloadThroughAFreeze(b *testing.B) {
+	const calm, overload, after, span = 3 * time.Second, 8 * time.Second, 6 * time.Second, 500 * time.Millisecond
+	for _, count := range []int{1, 100} {
+		b.Run(fmt.Sprint("clients-", count), func(b *testing.B) {
+			s := newStorm(b, false, 0)
+			sellers := dialSellers(b, s.Cluster, count)
+			sellers.offer(b, "warm", 200, 2*time.Second, anyRow)
+			var light rush
+			var beside sync.WaitGroup
+			beside.Go(func() { light = sellers.offer(b, "light", 100, calm+overload+after, anyRow) })
+			time.Sleep(calm)
+			beside.Go(func() {
+				time.Sleep(3 * time.Second)
+				s.Nodes()[1].Freeze()
+				time.Sleep(3 * time.Second)
+				s.Nodes()[1].Thaw()
+			})
+			sellers.offer(b, "fan", 3000, overload, anyRow).report(b, "")
+			beside.Wait()
+			usual, troubled := light.p99(0, calm), time.Duration(0)
+			for at := time.Duration(0); at < after; at += span {
+				if light.p99(calm+overload+at, calm+overload+at+span) > 2*usual {
+					troubled = at + span
+				}
+			}
+			b.ReportMetric(usual, "calm-p99-ms")
+			b.ReportMetric(light.p99(calm+overload+2*time.Second, calm+overload+after), "p99-ms-from-2s-after")
+			b.ReportMetric(troubled.Seconds(), "s-of-trouble-after")
+		})
+	}
+}
+
+// BenchmarkOverloadOfAHotPool has twenty clients offer more orders for one pool than its leader's link can carry. No seat or request key
+// has that leader, as is usual in a large fleet. Other shows sell meanwhile. It changes the loopback device, so it needs root and a network of its own:
+//
+//	unshare -n sh -c "ip link set lo up; go test ./lab/e2e -run '^$' -bench HotPool -benchtime 1x"
+func BenchmarkOverloadOfAHotPool(b *testing.B) {
+	const nodes, lasting = 5, 12 * time.Second
+	if devices, _ := net.Interfaces(); slices.ContainsFunc(devices, func(d net.Interface) bool { return d.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp }) {
+		b.Skip("this needs a network namespace of its own")
+	}
+	c := devtest.Start(b, devcluster.Config{Nodes: nodes, Ensembles: 256, Attach: capLinks(b, nodes, *linkRate)})
+	time.Sleep(2 * time.Second) // for the leaders to take their places
+	views, err := c.Views(b.Context())
+	devtest.Must(b, err)
+	sellers, hot := dialSellers(b, c, 20), views.OfKey("{hot}").Leader
+	var rows []string
+	for i := range 5000 {
+		if row := fmt.Sprintf("{row%d}", i); views.OfKey(row).Leader != hot {
+			rows = append(rows, row)
+		}
+	}
+	elsewhere := func() string { return rows[rand.IntN(len(rows))] }
+	_, err = sellers[0].Do(b.Context(), "POOL.SET", "{hot}pool", "100000000")
+	devtest.Must(b, err)
+	var others rush
+	var beside sync.WaitGroup
+	beside.Go(func() { others = sellers.offer(b, "other", 100, lasting, elsewhere) })
+	sellers.offer(b, "fan", *hotRate, lasting, elsewhere, "{hot}pool").report(b, "")
+	beside.Wait()
+	others.report(b, "others-")
+	setAside := 0
+	for _, n := range c.Nodes() {
+		setAside += strings.Count(n.LogTail(1000), "this node is set aside")
+	}
+	b.ReportMetric(float64(setAside), "set-aside")
+	b.ReportMetric(0, "ns/op")
+}
+
+// capLinks limits what each node sends, to so many megabytes a second. A node's packets are known by a group id of its own.
+func capLinks(b *testing.B, nodes, megabytes int) func(*devcluster.Node, *exec.Cmd) error {
+	const firstGroup = 7001
+	script := "tc qdisc add dev lo root handle 1: htb; nft add table ip links; nft add chain ip links out '{type filter hook output priority 0;}'"
+	for group := firstGroup; group < firstGroup+nodes; group++ {
+		script += fmt.Sprintf("; tc class add dev lo parent 1: classid 1:%d htb rate %dmbps burst 64k cburst 64k quantum 65536", group, megabytes)
+		script += fmt.Sprintf("; nft add rule ip links out meta skgid %d meta priority set 1:%[1]d", group)
+	}
+	b.Cleanup(func() { exec.Command("sh", "-c", "tc qdisc del dev lo root; nft delete table ip links").Run() })
+	if said, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
+		b.Skipf("this needs root, tc and nft: %v: %s", err, said)
+	}
+	return func(n *devcluster.Node, cmd *exec.Cmd) error {
+		inGroup := exec.Command("setpriv", append([]string{"--clear-groups", fmt.Sprint("--regid=", firstGroup+n.Index), "--pdeathsig=keep"}, cmd.Args...)...)
+		cmd.Path, cmd.Args = inGroup.Path, inGroup.Args
+		return inGroup.Err
+	}
+}
+
+type sellers []*client.Client
+
+func dialSellers(b *testing.B, cluster *devcluster.Cluster, count int) sellers {
+	all := make(sellers, count)
+	for i := range all {
+		c, err := client.Dial(b.Context(), client.Options{Addrs: cluster.Address()})
+		devtest.Must(b, err)
+		b.Cleanup(func() { c.Close() })
+		all[i] = c
+	}
+	return all
+}
+
+// A rush is what became of each order, in the order of their times.
+type rush struct {
+	perSecond int
+	orders    []rushedOrder
+}
+
+type rushedOrder struct {
+	// took is the hold's, in milliseconds.
+	took       float64
+	held, paid error
+}
+
+func anyRow() string { return fmt.Sprintf("{row%d}", rand.IntN(5000)) }
+
+// offer sends orders at an even rate, and pays for each hold half a second later. Their keys get their tags from the function.
+func (all sellers) offer(b *testing.B, name string, perSecond int, lasting time.Duration, tag func() string, pools ...string) rush {
+	r := rush{perSecond, make([]rushedOrder, perSecond*int(lasting.Seconds()))}
+	var fans sync.WaitGroup
+	began := time.Now()
+	for i := range r.orders {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / time.Duration(perSecond))))
+		fans.Go(func() {
+			c, o, fan, asked := all[i%len(all)], &r.orders[i], fmt.Sprint(name, i), time.Now()
+			hold, pay := orderOf(fan, tag, pools)
+			_, o.held = c.Submit(b.Context(), client.Request{Key: tag() + "hold:" + fan}, hold)
+			if o.took = time.Since(asked).Seconds() * 1000; o.held == nil {
+				time.Sleep(500 * time.Millisecond)
+				_, o.paid = c.Submit(b.Context(), client.Request{Key: tag() + "pay:" + fan}, pay)
+			}
+		})
+	}
+	fans.Wait()
+	return r
+}
+
 // orderOf returns a hold of three seats that nobody else wants, and its payment.
-func orderOf(fan int) (hold, pay *client.Basket) {
+func orderOf(fan string, tag func() string, pools []string) (hold, pay *client.Basket) {
 	hold, pay = new(client.Basket), new(client.Basket)
 	for i := range 3 {
-		seat := fmt.Sprintf("{row%d}%d.%d", rand.IntN(5000), fan, i)
+		seat := fmt.Sprintf("%s%s.%d", tag(), fan, i)
 		hold.IfVersion(seat, 0).Set(seat, []byte("held"), time.Minute)
 		pay.IfEqual(seat, []byte("held")).Set(seat, []byte("sold"), 0)
 	}
-	limit := fmt.Sprintf("{fan%d}limit", fan)
+	limit := tag() + fan + "limit"
 	hold.Take(client.Claim{Pool: limit, Key: limit + ":claim", Amount: 3, Of: 6, TTL: time.Minute})
 	pay.Persist(limit + ":claim")
+	for _, pool := range pools {
+		hold.Take(client.Claim{Pool: pool, Key: pool + fan, Amount: 3, TTL: time.Minute})
+		pay.Persist(pool + fan)
+	}
 	return hold, pay
+}
+
+// p99 is that of the holds that were sent between two times. One that has failed counts as five seconds.
+func (r rush) p99(from, to time.Duration) float64 {
+	var took []float64
+	for _, o := range r.orders[int(from.Seconds()*float64(r.perSecond)):int(to.Seconds()*float64(r.perSecond))] {
+		if took = append(took, o.took); o.held != nil {
+			took[len(took)-1] = 5000
+		}
+	}
+	return quantile(took, 0.99)
+}
+
+func (r rush) report(b *testing.B, prefix string) {
+	var sold, unpaid, unknown float64
+	took := []float64{0}
+	for _, o := range r.orders {
+		switch {
+		case errors.Is(o.held, client.ErrNotApplied):
+		case o.held != nil:
+			unknown++
+		case o.paid != nil:
+			unpaid++
+		default:
+			sold, took = sold+1, append(took, o.took)
+		}
+	}
+	b.ReportMetric(sold*float64(r.perSecond)/float64(len(r.orders)), prefix+"sold/s")
+	b.ReportMetric(unpaid, prefix+"payments-failed")
+	b.ReportMetric(unknown, prefix+"holds-unknown")
+	b.ReportMetric(quantile(took, 0.99), prefix+"won-p99-ms")
 }

@@ -83,7 +83,7 @@ func requestsOfEachKind(ctx context.Context, c *client.Client, n int) map[string
 		"read": do("GET", fmt.Sprint("map", n)),
 		"hold": do("CAS.SET", fmt.Sprint("seat", n), "0", "held", "PX", "60000"),
 		"order": func() error {
-			hold, _ := orderOf(n)
+			hold, _ := orderOf(fmt.Sprint("fan", n), anyRow, nil)
 			_, err := c.Submit(ctx, client.Request{Key: fmt.Sprint("order", n)}, hold)
 			return err
 		},

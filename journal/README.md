@@ -530,7 +530,7 @@ and U and A for what had only been suspected or admitted. [A later audit](audit-
 | [U3](u03-tunnels.md) | through tunnels, one client counted as many |
 | [U4](u04-a-guard-without-a-test.md) | a guard had no test, and a test had an exemption |
 | [A7](a07-failures-at-the-peak.md) | some requests fail at the peak of ordinary writes |
-| [A8](a08-overload-sets-nodes-aside.md) | overload sets sound nodes aside (open) |
+| [A8](a08-overload-sets-nodes-aside.md) | a leader with a full link was set aside, which is also L89; disks can still do that |
 | [A13](a13-no-room-for-a-second-copy.md) | a follower without room for a second copy never caught up |
 | [A14](a14-moves-onto-slow-nodes.md) | the root moved peers onto nodes that were set aside |
 | [A16](a16-logins-and-waits.md) | two suspicions about logins and waits |

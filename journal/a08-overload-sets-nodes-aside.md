@@ -1,11 +1,20 @@
-# A8: overload sets sound nodes aside (open)
+# A8 and L89: a busy leader was taken for a slow node
 
-**How it showed.** On 40 VMs, 14 s of too many writes set four nodes aside, whose syncs then took 43 to 129 ms ([earlier measurements](few-rules.md#results)). The same flood moved nothing on two other fleets.
+**How it showed.** On 40 VMs, 14 s of too many writes set four nodes aside, whose syncs then took 43 to 129 ms ([earlier measurements](few-rules.md#results)). On 200, one pool's orders filled its leader's link, and [leader after leader was set aside](where-the-time-goes-now.md#what-stands-in-the-way).
 
-**The cause.** A node is judged by how late it answers beside its neighbours. The margin grows with the requests that it serves, but not with their bytes. So a node whose link or disk is filled by writes looks like one whose link or disk is bad.
+**The cause.** A node is judged by how late it answers beside its neighbours. Its own writes make it late too, and they follow the leadership to whoever gets it.
 
-**The test.** `sim.TestKnownA8OverloadSetsASoundNodeAside` is expected to fail. It gives five nodes the same links, and floods one ensemble. Leader after leader is set aside, six times in 14 s. Nothing is lost, and all return after the flood.
-It shows the route through the link only, since the simulator's syncs do not slow down under load.
+| Option | Result |
+|---|---|
+| A margin for the bytes that a node sends | Not built. A thin link is also late only while it is written to, and must be found within 3 s. No constant tells the two apart. |
+| Let late data only start a challenge | Not built. A challenge needs a leader that is stuck for a lease, and one that sheds holds never is. It would then limp for good. |
+| Move once, and remember that the heir did no better | Not built. It costs a handover at the worst moment of every large sale. |
+| **Try the neighbours' own links** | Kept. |
 
-**Why it is open.** No fix was built. A margin for bytes could hide a thin link, which is also late only while it is written to, and which must be found within 3 s. To tell them apart, a node would have to know what its neighbours' links and disks can carry.
-Any new constant would have to be fitted on real machines, as the present ones were.
+**The fix.** A node counts the writes that each neighbour sends it. If one sends twice as much as is usual, and over 400 kB a second in all, its lag and its losses do not count at first. If it does lag, the node sends the others 40 ms' worth of as much in padding, just before its usual pings, and times those. The lag counts after all if its own link is half as fast again. A leader that is busy in this sense is not challenged either, as long as it gets on. The padding is an ordinary probe, so 0.5.0 reads it.
+
+**The tests.** `sim.TestOverloadSetsNoSoundNodeAside` and `TestAHotPoolsLeaderStaysThoughItsLinkIsFull` were known failures, and keep their loads. `TestSendingMuchExcusesNoFaultOfTheLeadersOwn` has such a leader go within 3 s for five kinds of fault.
+
+**What it costs.** A trial takes up a follower's link for at most 40 ms, and soon comes only once in 5.6 s. A leader that uses over two thirds of what its neighbours' links can carry is not set aside for any lag, though it still gives way if it is stuck.
+
+**What is still open.** A node's syncs count as before, so disks that are full of writes can still set a sound node aside. The simulator's syncs do not slow down under load, so no test shows that.

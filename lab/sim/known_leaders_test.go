@@ -115,32 +115,6 @@ func TestKnownR7AStuckLeaderAmongSlowFollowersStaysForOver2s(t *testing.T) {
 	}
 }
 
-// All five machines are alike and sound. Only the writes fill the leader's link.
-func TestKnownA8OverloadSetsASoundNodeAside(t *testing.T) {
-	t.Parallel()
-	var failure error
-	onFive(t, func(s *story, cast []*node) {
-		writeEvery := func(gap time.Duration) {
-			for end := s.now + 14*time.Second; s.now < end; s.pass(gap) {
-				if n := s.leader(0); n != nil {
-					submit(n, bulk{count: 1, value: make([]byte, 8<<10)}, map[kv.Outcome]int{})
-				}
-			}
-		}
-		for _, n := range cast {
-			n.limp.perByte = 800 * time.Nanosecond
-		}
-		writeEvery(200 * ms)
-		s.require(s.timesSetAside() == 0, "the story needs links that are good enough for a light load")
-		writeEvery(20 * ms)
-		if times := s.timesSetAside(); times > 0 {
-			failure = fmt.Errorf("in 14 s of too many writes, sound nodes were set aside %d times", times)
-		}
-		s.sitOutProbations()
-	})
-	knownbug.Expect(t, "A8", failure)
-}
-
 // Links lag for a while, which pauses the probes. Soon after they have healed, the leader gets stuck.
 func TestKnownR7ALeaderThatIsStuckJustAfterACongestionGivesWayLate(t *testing.T) {
 	t.Parallel()

@@ -156,30 +156,3 @@ func (s *shop) send(line string, then func(*pipedOrder)) {
 	s.orders = append(s.orders, o)
 	o.join()
 }
-
-// All links are alike, and carry one pool's takes well until there are too many.
-func TestKnownL89AHotPoolFillsItsLeadersLink(t *testing.T) {
-	t.Parallel()
-	var failure error
-	onFive(t, func(s *story, cast []*node) {
-		for _, n := range cast {
-			n.limp.perByte = 800 * time.Nanosecond
-		}
-		shop := &caller{w: s.world, pass: replaying, findsRoom: true}
-		s.exchange("POOL.SET {show}pool 1000000")
-		takeEvery := func(gap time.Duration) {
-			for end := s.now + 5*time.Second; s.now < end; s.pass(gap) {
-				line := fmt.Sprintf("POOL.TAKE {show}pool {show}claim%d 1 PX 600000", s.now)
-				shop.do(strings.Fields(line), time.Second, func(any, error) {})
-			}
-		}
-		takeEvery(20 * ms)
-		s.require(s.timesSetAside() == 0, "the story needs links that are good enough for a light load")
-		takeEvery(ms / 2)
-		if times := s.timesSetAside(); times > 0 {
-			failure = fmt.Errorf("sound nodes were set aside %d times", times)
-		}
-		s.sitOutProbations()
-	})
-	knownbug.Expect(t, "L89", failure)
-}

@@ -28,6 +28,8 @@ type Lane struct {
 	outbox
 	schedule
 	tally tally
+	// writeBytesFrom is for health.Fleet.
+	writeBytesFrom map[quorum.NodeID]int
 
 	// done is for TakeDone.
 	done []*kv.Request
@@ -38,7 +40,7 @@ type Lane struct {
 }
 
 func newLane(c *Core, outlet Outlet) *Lane {
-	l := &Lane{core: c, prompted: true}
+	l := &Lane{core: c, prompted: true, writeBytesFrom: map[quorum.NodeID]int{}}
 	l.env = ensemble.Env{Effects: (*peerEffects)(l), Host: c.env.Host}
 	l.outlet, l.records.disk = outlet, outlet
 	l.tally = tally{lane: l, index: uint64(len(c.lanes)), lanes: uint64(len(c.cfg.Lanes)), heldUntil: mono.Never}

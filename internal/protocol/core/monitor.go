@@ -65,6 +65,14 @@ func (f fleet) OwnZone() string { return f.ZoneOf(f.core.cfg.Self) }
 
 func (f fleet) LossTo(id quorum.NodeID) float64 { return f.core.cfg.Net.Loss(id) }
 
+func (f fleet) BytesFrom(id quorum.NodeID) (bytes int) {
+	for _, l := range f.core.lanes {
+		bytes += l.writeBytesFrom[id]
+		delete(l.writeBytesFrom, id)
+	}
+	return bytes
+}
+
 // syncTime implements ensemble.Env.SyncTime.
 func (m *monitor) syncTime(id quorum.NodeID) time.Duration {
 	if id == m.core.cfg.Self {
@@ -99,6 +107,7 @@ func (m *monitor) endRound() {
 	if m.judge.Congested() {
 		c.env.NoteCongestion()
 	}
+	m.judge.Trial(now, func(to quorum.NodeID, bytes int) { c.home.env.Send(to, ensemble.Padding(bytes)) })
 	m.judge.Pings(now, func(to quorum.NodeID, s health.Stamp) {
 		c.buf = s.Append(c.start(tagPing))
 		c.transmit(to, PingTraffic, c.buf)
@@ -257,7 +266,7 @@ func (m *monitor) onStalls(from quorum.NodeID, r *codec.Reader) {
 	for range r.UintUpTo(stallsPerBeat) {
 		stall := readStall(r)
 		h := c.peer(stall.Ensemble)
-		if r.Err() != nil || h == nil {
+		if r.Err() != nil || h == nil || stall.Trickles && m.judge.IsBusy(from) {
 			continue
 		}
 		h.mu.Lock()

@@ -26,7 +26,9 @@ type Sorter struct {
 // A Parcel is what one payload has for one lane. Its keys and values point into the payload.
 type Parcel struct {
 	writes []ensemble.WriteMessage
-	acks   []ack
+	// writeBytes is their size on the wire.
+	writeBytes int
+	acks       []ack
 	// peers is scratch space for those of the writes.
 	peers []*hosted
 }
@@ -80,12 +82,12 @@ func (s *Sorter) Sort(from quorum.NodeID, payload []byte) (rest []byte, err erro
 
 // readWrite decodes in place, since copying a message that has just been decoded takes as long again.
 func (s *Sorter) readWrite(r *codec.Reader) {
-	ahead := *r
+	ahead, before := *r, r.Len()
 	p := &s.Parcels[LaneIndex(meta.ReadEnsembleID(&ahead), len(s.Parcels))]
 	writes := append(p.writes, ensemble.WriteMessage{})
 	m := &writes[len(p.writes)]
 	if m.Read(r); r.Err() == nil {
-		p.writes = writes
+		p.writes, p.writeBytes = writes, p.writeBytes+before-r.Len()
 	}
 }
 
@@ -94,7 +96,7 @@ func (s *Sorter) Clear() {
 	for i := range s.Parcels {
 		p := &s.Parcels[i]
 		clear(p.writes)
-		p.writes, p.acks = p.writes[:0], p.acks[:0]
+		p.writes, p.writeBytes, p.acks = p.writes[:0], 0, p.acks[:0]
 	}
 }
 
@@ -103,7 +105,9 @@ func (l *Lane) Deliver(from quorum.NodeID, p *Parcel) {
 	if l.core.Meta().Excludes(from) {
 		return
 	}
-	l.begin()
+	if l.begin(); p.writeBytes > 0 {
+		l.writeBytesFrom[from] += p.writeBytes
+	}
 	l.deliverAcks(from, p.acks)
 	p.peers = p.peers[:0]
 	for i := range p.writes {

@@ -78,6 +78,13 @@ func newProbe(round uint64, bytes int) *Message {
 	return m
 }
 
+// Padding returns a probe that only takes up a link. Any answer to it is ignored.
+func Padding(bytes int) *Message {
+	m := newProbe(0, bytes)
+	m.Ensemble = quorum.Root
+	return m
+}
+
 // isProbe reports whether m is a probe or its answer.
 func (m *Message) isProbe() bool {
 	return m.Epoch.IsZero() && (m.Kind == Write || m.Kind == Ack || m.Kind == Gap)

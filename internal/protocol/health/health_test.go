@@ -25,6 +25,7 @@ type soundFleet struct{}
 func (soundFleet) ZoneOf(quorum.NodeID) string  { return "" }
 func (soundFleet) OwnZone() string              { return "" }
 func (soundFleet) LossTo(quorum.NodeID) float64 { return 0 }
+func (soundFleet) BytesFrom(quorum.NodeID) int  { return 0 }
 
 // accusesLast reports whether a judge ever accuses the last of four neighbours, and whether it does in the end.
 func accusesLast(others, last conduct) (ever, inTheEnd bool) {

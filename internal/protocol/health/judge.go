@@ -54,6 +54,8 @@ type Fleet interface {
 	OwnZone() string
 	// LossTo returns the share of packets for a node that have been lost since it was last asked.
 	LossTo(quorum.NodeID) float64
+	// BytesFrom returns the size of the writes that have come from a node since it was last asked.
+	BytesFrom(quorum.NodeID) int
 }
 
 // Judge is one node's opinion of its neighbours, and theirs of it.
@@ -69,6 +71,7 @@ type Judge struct {
 	lagNorm, floorNorm, lossNorm, spikeNorm norm
 	queueing                                time.Duration
 	congested                               bool
+	link                                    ownLink
 
 	roundBegan mono.Time
 	syncs      mean // of this node's own, in the current round
@@ -100,6 +103,11 @@ type neighbour struct {
 	// load is its Load. An overloaded node has rounds in which it gets little done.
 	load    window
 	accused bool
+	// heavy is how many bytes a second it has sent to all its followers, in the rounds in which that stood out.
+	heavy window
+	// padded is set if it was in the last trial, and trial is how long its part of that took, once that is known.
+	padded bool
+	trial  time.Duration
 }
 
 // window has one measure of a neighbour for each of the last rounds, the latest first.
@@ -174,16 +182,16 @@ func (j *Judge) ReceivePing(now mono.Time, from quorum.NodeID, s Stamp) time.Dur
 		if s.Echo != 0 {
 			n.pingedAt = now
 		}
-		j.time(now, n, &n.data, s, gap)
+		j.noteTrial(n, s, j.time(now, n, &n.data, s, gap))
 	}
 	return s.trip(now, gap)
 }
 
-// time takes in the round trip that a stamp completes.
-func (j *Judge) time(now mono.Time, n *neighbour, trips *mean, s Stamp, gap time.Duration) {
+// time takes in the round trip that a stamp completes, and returns it less the distance.
+func (j *Judge) time(now mono.Time, n *neighbour, trips *mean, s Stamp, gap time.Duration) time.Duration {
 	trip := s.trip(now, gap)
 	if trip <= 0 {
-		return
+		return 0
 	}
 	zone := j.fleet.ZoneOf(n.id)
 	d := j.distances[zone]
@@ -200,6 +208,7 @@ func (j *Judge) time(now mono.Time, n *neighbour, trips *mean, s Stamp, gap time
 		d.lately, d.since = trip, now
 	}
 	trips.add(trip - d.now)
+	return trip - d.now
 }
 
 // distance is the shortest round trip to a zone. That much is geography, not lag.
@@ -252,6 +261,7 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, work uint64) {
 	j.own.SyncTime = j.syncs.takeOr(syncing)
 	j.own.Load = uint64(float64(work-j.work) / now.Sub(j.roundBegan).Seconds())
 	j.work = work
+	j.noteSenders(now.Sub(j.roundBegan))
 	j.roundBegan = now
 
 	// A node that is silent is the lease's business. If it comes back, it starts with a clean record.
@@ -295,9 +305,10 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, work uint64) {
 	badRounds := min(laggingRounds+int(spikeWeight*spikes), mostLaggingRounds)
 	for _, n := range j.neighbours {
 		margin := lagMargin + lagMargin*time.Duration(slices.Max(n.load[:]))/marginLoad
-		lagging := n.lag.exceeds(normTimes*lagNorm+margin.Seconds(), badRounds) || n.floor.stays(normTimes*floorNorm+margin.Seconds())
-		losing := n.loss.exceeds(normTimes*lossNorm+lossMargin, losingRounds)
-		losingWidely := n.wideLoss.exceeds(normTimes*lossNorm+lossMargin, laggingRounds) && n.loss.mean() > 0
+		lagLimit, floorLimit, lossLimit := normTimes*lagNorm+margin.Seconds(), normTimes*floorNorm+margin.Seconds(), normTimes*lossNorm+lossMargin
+		lagging := j.unlessBusy(n, n.lag, lagLimit).exceeds(lagLimit, badRounds) || j.unlessBusy(n, n.floor, floorLimit).stays(floorLimit)
+		losing := j.unlessBusy(n, n.loss, lossLimit).exceeds(lossLimit, losingRounds)
+		losingWidely := j.unlessBusy(n, n.wideLoss, lossLimit).exceeds(lossLimit, laggingRounds) && n.loss.mean() > 0
 		n.accused = lagging || losing || losingWidely
 		opinions[n.id] = opinion{opinions[n.id].loss, n.accused}
 	}

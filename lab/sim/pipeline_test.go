@@ -267,7 +267,7 @@ func (p *pipeline) firstWrong(before []string, rivalAt int) int {
 func (o *pipedOrder) isBasket() bool { return o.request != nil && o.words[0] == "CAS.DO" }
 
 // leeway returns how much less and more of a pool a basket may find taken than the order sent would have it. It may miss the takes of
-// earlier baskets, and see the takes and the releases of later ones. It never misses an earlier release.
+// earlier baskets, and see the takes and the releases of later ones. It misses an earlier release only at the show's pool.
 func (p *pipeline) leeway(at int) func(pool string, takes bool) (less, more int) {
 	o := p.orders[at]
 	return func(pool string, takes bool) (less, more int) {
@@ -282,7 +282,9 @@ func (p *pipeline) leeway(at int) func(pool string, takes bool) (less, more int)
 				switch {
 				case !isBeside || other.result != "won":
 				case step < 0:
-					less += taken
+					if less += taken; pool == "{show}pool" {
+						more += other.givenTo(pool)
+					}
 				default:
 					more += taken
 				}

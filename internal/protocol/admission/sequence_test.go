@@ -45,7 +45,8 @@ func TestHowABasketStartsBehindTwoOthers(t *testing.T) {
 		{"TAKE {p} {p}a 1", "DEL {p}b", freely},
 		{"TAKE {p} {p}a 1", "DEL {p}a", nil},
 		{"TAKE {p} {p}a 1", "RESIZE {p}b 2", nil},
-		{"DEL {p}a", "TAKE {p} {p}b 1", afterDelete},
+		{"DEL {p}a", "TAKE {p} {p}b 1", freely},
+		{"DEL {p}a", "TAKE {p} {p}b 1 MAX 4", afterDelete},
 		{"IFEQ state open", "IFEQ state open", freely},
 		{"IFEQ state open", "IFEQ state shut", nil},
 		{"IFEQ state open", "IFEQ state open SET state shut", nil},
@@ -88,7 +89,7 @@ func TestACrowdIsTriedAgainTogetherWhenItsFirstHasLeft(t *testing.T) {
 
 func TestATakeThatWasPostponedWaitsForAllEarlierDeletes(t *testing.T) {
 	s := new(Sequence)
-	first, second, take := s.joining(t, "DEL {p}a"), s.joining(t, "DEL {p}b"), s.joining(t, "TAKE {p} {p}c 1")
+	first, second, take := s.joining(t, "DEL {p}a"), s.joining(t, "DEL {p}b"), s.joining(t, "TAKE {p} {p}c 1 OF 4")
 	s.joining(t, "DEL {p}d")
 	take.Postpone()
 	for _, release := range []*Place{second, first} {

@@ -19,6 +19,8 @@ type stake struct {
 	// answered is when the cluster last answered an earlier command of its slot.
 	answered mono.Time
 	role     role
+	// races is set for the pool and the claim of a clause that IsInARace.
+	races bool
 }
 
 type role uint8
@@ -70,7 +72,8 @@ func (s *Sequence) JoinSpan(p *Place, r *basket.Request) {
 		case basket.Delete:
 			st.role = releases
 		case basket.Take:
-			add(c.Pool, stake{role: takes, terms: termsOfLimit(c.Limit)})
+			st.races = c.IsInARace()
+			add(c.Pool, stake{role: takes, terms: termsOfLimit(c.Limit), races: st.races})
 		case basket.Resize:
 			st.role = needsSlot // It does not name its pool.
 		}
@@ -143,7 +146,7 @@ func (earlier *stake) bearingOn(st *stake) bearing {
 	switch {
 	case st.role == releases && earlier.mayShowPool(), earlier.role == releases && st.mayShowPool():
 		return bars
-	case earlier.role == releases && st.place.isBasket:
+	case earlier.role == releases && st.place.isBasket && !st.races:
 		return frees
 	}
 	return none

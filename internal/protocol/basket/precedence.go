@@ -12,12 +12,18 @@ type Precedence struct {
 // TooFew stands for what is left after a take for which there was not enough.
 const TooFew = -1
 
+// IsInARace reports whether a clause takes from a pool whose size it does not know. Callers race for that, and for what comes back to it.
+// Were such a take to wait for its connection's releases, a sell-out would take twice as long for everybody there.
+func (c *Clause) IsInARace() bool { return c.Verb == Take && c.Capacity == NoCapacity }
+
+func (c *Clause) followsDeletes() bool { return c.Verb.Writes() && !c.IsInARace() }
+
 // isPremature reports whether the request's Precedence forbids an outcome.
 func (c *Coordinator) isPremature(outcome Result) bool {
 	r := c.request
 	if r.OnlyRefusal && (outcome.Applied() || outcome.Error != "") {
 		return true
 	}
-	return r.AfterDelete && (outcome.Failed > 0 && r.Clauses[outcome.Failed-1].Verb.Writes() ||
+	return r.AfterDelete && (outcome.Failed > 0 && r.Clauses[outcome.Failed-1].followsDeletes() ||
 		c.anyPart(func(p *part) bool { return p.vote.NeedsClaims }))
 }

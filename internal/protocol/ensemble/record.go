@@ -17,7 +17,7 @@ func (l *leadership) record(seq table.Seq, changes []table.Entry) []table.Entry 
 	w := recorder.Write{Keys: &p.Keys, Horizon: l.expiry.horizon, Seq: seq, Now: p.times(env.Instant),
 		Applied: kv.Raw{Txn: &env.txn}.Applied(), Tips: env.Tips, Ensemble: p.id}
 	if env.Gate.InUse() >= compat.V4 {
-		w.Generation = p.View.Generation
+		w.Generation, w.MayDoubt = p.View.Generation, true
 	}
 	return l.recorder.Record(&w, changes, &env.recording)
 }

@@ -27,8 +27,9 @@ type Write struct {
 	// Tips is the node's.
 	Tips     Tips
 	Ensemble quorum.EnsembleID
-	// Generation is the ensemble's. It is zero until the cluster's version lets a shelf have leaps.
+	// Generation is the ensemble's. It is zero, and MayDoubt false, until the cluster's version lets a shelf have leaps and a doubt.
 	Generation uint32
+	MayDoubt   bool
 
 	// claimed has what those parts do to the claims of each pool.
 	claimed map[string]claimed
@@ -83,7 +84,7 @@ func (r *Recorder) Record(w *Write, changes []table.Entry, s *Scratch) []table.E
 		if len(s.noted) > 0 {
 			w.Tips.at(r.feeds[i].ID, int(w.Ensemble)).Store(0)
 			nameRequest(s.noted, own)
-			changes = s.shelve(w, &r.feeds[i], changes)
+			changes = s.shelve(w, &r.feeds[i], changes, knowsTime)
 			s.noted = slices.Delete(s.noted, 0, len(s.noted))
 		}
 	}
@@ -205,8 +206,11 @@ func nameRequest(noted []feed.Change, changes []table.Entry) {
 }
 
 // shelve appends the pages of what has been noted, and the feed's new shelf.
-func (s *Scratch) shelve(w *Write, f *meta.Feed, changes []table.Entry) []table.Entry {
+func (s *Scratch) shelve(w *Write, f *meta.Feed, changes []table.Entry, knowsTime bool) []table.Entry {
 	shelf, _ := shelfIn(w.Keys, f.ID)
+	if !knowsTime && w.MayDoubt {
+		shelf.doubtUpTo(shelf.Next, shelf.Next+uint64(len(s.noted)), 0)
+	}
 	if now := milliseconds(w.Now.Wall); now > shelf.Newest {
 		shelf.Newest, shelf.newestAt = now, w.Now.Elapsed
 	}

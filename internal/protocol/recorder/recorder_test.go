@@ -41,7 +41,7 @@ func newLeader() *leader {
 
 func (l *leader) write(applied []kv.AppliedPart, changes ...table.Entry) {
 	l.seq++
-	w := Write{Keys: &l.keys, Horizon: l.keys.Horizon(), Seq: l.seq, Now: l.now, Applied: applied, Generation: l.generation}
+	w := Write{Keys: &l.keys, Horizon: l.keys.Horizon(), Seq: l.seq, Now: l.now, Applied: applied, Generation: l.generation, MayDoubt: true}
 	for _, e := range l.Record(&w, changes, new(Scratch)) {
 		l.keys.Apply(e)
 	}

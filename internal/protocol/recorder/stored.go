@@ -4,6 +4,8 @@
 package recorder
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
@@ -54,7 +56,31 @@ type Shelf struct {
 	Oldest, Newest uint64
 	// newestAt is what the elapsed clock showed at Newest.
 	newestAt elapsed.Time
+	doubt    doubt
 	leaps    leaps
+}
+
+// A doubt is a run of entries whose times do not tell their age, since their leader had to guess, or the clocks were ahead.
+type doubt struct {
+	from, to uint64
+	// by is a time at which all of them had been made, or zero until a leader has known one.
+	by uint64
+}
+
+// doubtUpTo has the doubt end before an index, and begin at another unless it has some entries already.
+func (s *Shelf) doubtUpTo(from, to, by uint64) {
+	if s.doubt.to > s.First {
+		from = min(from, s.doubt.from)
+	}
+	s.doubt = doubt{from, to, by}
+}
+
+// agesFrom returns the time from which the age of an entry counts, given its index and its own time.
+func (s *Shelf) agesFrom(index, time uint64) uint64 {
+	if s.doubt.from <= index && index < s.doubt.to {
+		return cmp.Or(s.doubt.by, math.MaxInt64)
+	}
+	return time
 }
 
 func shelfName(b []byte, feed uint64) []byte {
@@ -63,13 +89,23 @@ func shelfName(b []byte, feed uint64) []byte {
 
 func readShelf(e *table.Entry) Shelf {
 	r := e.Fields()
-	return Shelf{r.Uint(), r.Uint(), r.Int(), r.Uint(), r.Uint(), elapsed.Time(r.Int()), r.Rest()}
+	return Shelf{r.Uint(), r.Uint(), r.Int(), r.Uint(), r.Uint(), elapsed.Time(r.Int()), readDoubt(&r), r.Rest()}
+}
+
+func readDoubt(r *codec.Reader) doubt {
+	if !r.More() {
+		return doubt{}
+	}
+	return doubt{r.Uint(), r.Uint(), r.Uint()}
 }
 
 func (s Shelf) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(append(b, byte(table.FeedForm)), s.First), s.Next)
 	b = codec.AppendInt(codec.AppendUint(codec.AppendUint(codec.AppendInt(b, s.Bytes), s.Oldest), s.Newest), s.newestAt)
-	return append(b, s.leaps...)
+	if s.doubt.to <= s.First && len(s.leaps) == 0 {
+		return b // Below cluster version 4 it has neither.
+	}
+	return append(codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.doubt.from), s.doubt.to), s.doubt.by), s.leaps...)
 }
 
 // nameBytes is room for the name of a shelf or of a page.

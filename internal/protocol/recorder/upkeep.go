@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -125,11 +126,18 @@ func (s *Survey) Chores(now table.Wall, asked []Trim) (_ []Chore, pleas map[quor
 			if stock.Serves && others[t.Ensemble].Before > t.Before {
 				t = others[t.Ensemble]
 			}
-			if stock.Serves && stock.Oldest+keep+keep/trimParts < milliseconds(now) && t.Before+keep <= milliseconds(now) {
-				t.Before, t.Leaves = milliseconds(now)-keep, 0
-			}
+			agesFrom, present := stock.agesFrom(stock.First, stock.Oldest), milliseconds(now)
+			isOld := stock.Serves && agesFrom+keep+keep/trimParts < present
+			isUndated := agesFrom > present+keep/trimParts || stock.doubt.to > stock.First && stock.doubt.by == 0
 			switch {
-			case stock.First == stock.Next || stock.Oldest >= t.Before:
+			case stock.First == stock.Next:
+			case isOld && (t.Before+keep <= present || stock.Oldest >= t.Before):
+				t.Before, t.Leaves = present-keep, 0
+				chores = append(chores, Chore{t.Ensemble, &trimming{Trim: t, byAge: true}, stock.Bytes - stock.BytesSince(t.Before)})
+			case stock.Oldest >= t.Before:
+				if stock.Serves && isUndated && now != 0 && s.settings.Version >= compat.V4 {
+					chores = append(chores, Chore{t.Ensemble, &dating{feed: f.ID}, 0})
+				}
 			case stock.Serves:
 				chores = append(chores, Chore{t.Ensemble, &trimming{Trim: t}, stock.Bytes - stock.BytesSince(t.Before)})
 			case stock.Leader != 0:
@@ -191,6 +199,8 @@ func ReadTrim(r *codec.Reader) Trim { return Trim{meta.ReadEnsembleID(r), r.Uint
 
 type trimming struct {
 	Trim
+	// byAge has it go by Shelf.agesFrom, and not by the pages' own times.
+	byAge bool
 	progress
 }
 
@@ -201,8 +211,11 @@ func (t *trimming) Run(txn *kv.Txn) {
 	shelf, _ := shelfIn(b.Keys, t.Feed)
 	for t.progress = (progress{done: true}); shelf.First < shelf.Next; t.changes++ {
 		p := mustFind(b.Keys, t.Feed, shelf.First)
+		if shelf.Oldest = p.time; t.byAge {
+			p.time = shelf.agesFrom(p.first, p.time)
+		}
 		// Readers take First for committed, so only a committed page may be passed.
-		if shelf.Oldest = p.time; p.time >= t.Before || shelf.Bytes <= t.Leaves || p.version > b.Committed {
+		if p.time >= t.Before || shelf.Bytes <= t.Leaves || p.version > b.Committed {
 			break
 		}
 		if t.changes == trimmedPerWrite {
@@ -215,6 +228,27 @@ func (t *trimming) Run(txn *kv.Txn) {
 	if t.changes > 0 {
 		tx.Change(hidden(shelfName(nil, t.Feed), shelf.append(nil), b.Next))
 	}
+}
+
+// dating has the entries whose times cannot be trusted age from now.
+type dating struct {
+	feed uint64
+	progress
+}
+
+func (d *dating) Run(txn *kv.Txn) {
+	tx := kv.Raw{Txn: txn}
+	tx.Urge(kv.Settling)
+	shelf, version := shelfIn(tx.Basis().Keys, d.feed)
+	if d.done = true; version == 0 {
+		return
+	}
+	now := milliseconds(tx.Now())
+	if shelf.Oldest > now {
+		shelf.doubtUpTo(shelf.First, shelf.Next, now)
+	}
+	shelf.doubt.by = now
+	tx.Change(hidden(shelfName(nil, d.feed), shelf.append(nil), tx.Basis().Next))
 }
 
 // adoption brings the catalog up to some settings.

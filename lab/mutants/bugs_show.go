@@ -67,6 +67,8 @@ var showBugs = []mutant{
 		[]edit{{"protocol/kv", "(isPool || bytes.HasPrefix", "(isPool && false || bytes.HasPrefix"}}},
 	{"bulk-pool-overfilled", "an import passes the capacity of a pool that has been lowered since",
 		[]edit{{"protocol/bulk", "item.Used = 0", ""}}},
+	{"bulk-forgets-a-raised-limit", "a show cannot be put back once a fan has used her raised limit",
+		[]edit{{"protocol/kv", "max(p.capacity, p.liftedTo, claim.Used)", "max(p.capacity, claim.Used)"}}},
 	{"bulk-guesses-at-other-claims", "an import writes another show's claim unasked, although that may have been refunded here",
 		[]edit{{"protocol/bulk", "o.Others != WriteOthers", "false"}}},
 	{"bulk-skips-claims-of-a-new-pool", "an import makes a pool without the other shows' claims",

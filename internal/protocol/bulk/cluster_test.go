@@ -89,7 +89,7 @@ func (c *cluster) Do(o Order) (Answer, error) {
 // transact reports whether a closure has let the transaction in.
 func (c *cluster) transact(ensemble int, run func(*kv.Txn)) bool {
 	keys, tx := c.keys[ensemble], new(kv.Txn)
-	basis := kv.Basis{Keys: keys, Settled: true, Committed: c.seq, Next: c.seq + 1, Closed: kv.ClosedIn(keys)}
+	basis := kv.Basis{Keys: keys, Settled: true, Committed: c.seq, Next: c.seq + 1, Closed: kv.ClosedIn(keys), InUse: Version}
 	if c.restarted[ensemble] {
 		basis.Generation = c.generation
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
@@ -35,4 +36,21 @@ func TestKnownF185AWrongSkipIsNotRefusedWhereTheShowHasBeen(t *testing.T) {
 		failure = errors.New("the other show's places are free")
 	}
 	knownbug.Expect(t, "F185", failure)
+}
+
+// A restore makes such a pool afresh from its claims, which do not say by which limit they were granted.
+func TestKnownF65ARestoreForgetsThatALimitWasRaised(t *testing.T) {
+	source, c := newCluster(), newCluster()
+	for i, limit := range []int64{6, 8} {
+		source.transact(ensembleOf(park), func(tx *kv.Txn) {
+			kv.Pools{Txn: tx}.Take([]byte(park), fmt.Append(nil, "b:{p}", i), 2, basket.Limit{Capacity: limit, IsOwn: true}, 0)
+		})
+	}
+	for e := range source.keys[ensembleOf(park)].All() {
+		c.transact(ensembleOf(park), func(tx *kv.Txn) { tx.Restore(e) })
+	}
+	c.expectParking(t, kv.Sums{Capacity: 6, Sold: 4})
+	show := file{claim("a:{p}1", 4, 6, 0)}
+	must(t, source.move("a:", show))
+	knownbug.Expect(t, "F65", c.move("a:", show))
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -83,5 +84,29 @@ func TestSkipTakesAnAbsentPoolForEndedOnlyWhereItsShowHasBeen(t *testing.T) {
 	for _, c := range []*cluster{source, formerHome.restored(), formerHome} {
 		must(t, errors.Join(c.moveWith(SkipOthers, false, "a:", export), c.open("a:", false)))
 		c.expectParking(t, kv.Sums{Capacity: 3, Sold: 1})
+	}
+}
+
+func TestAnImportGoesByAPoolsRaisedLimitOnlyIfATakeFromItHasHadThat(t *testing.T) {
+	for _, tt := range []struct {
+		limit   basket.Limit
+		lasting bool
+		fits    bool
+	}{
+		{basket.Limit{Capacity: 8, IsOwn: true}, false, true},
+		{basket.Limit{Capacity: 7, IsOwn: true}, false, false},
+		{basket.Limit{Capacity: 6}, false, false},
+		{basket.Limit{Capacity: 8, IsOwn: true}, true, false},
+	} {
+		c := newCluster()
+		for i, limit := range []basket.Limit{{Capacity: 6}, tt.limit} {
+			c.transact(ensembleOf(park), func(tx *kv.Txn) { kv.Pools{Txn: tx}.Take([]byte(park), fmt.Append(nil, "b:{p}", i), 2, limit, 0) })
+		}
+		if c.expectParking(t, kv.Sums{Capacity: 6, Sold: 4}); tt.lasting {
+			c.setParking(6)
+		}
+		if err := c.move("a:", file{claim("a:{p}1", 4, 6, 0)}); (err == nil) != tt.fits {
+			t.Errorf("%+v: the import ends with %v", tt, err)
+		}
 	}
 }

@@ -117,7 +117,7 @@ func (r Raw) AllKeys() *table.Table {
 func (r Raw) LeftFor(claim *Item) int64 {
 	var p pool
 	p.open(r.Txn, claim.Pool)
-	return max(p.capacity, claim.Used) - p.used()
+	return max(p.capacity, p.liftedTo, claim.Used) - p.used()
 }
 
 // Purge deletes a string or a claim. It makes a pool end with its last claim, so the two may come in any order.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -380,6 +381,8 @@ type pool struct {
 	taking int64
 	// takingUpTo is at most the least of the limits by which those were judged. Nobody else may use the pool beyond it meanwhile.
 	takingUpTo int64
+	// liftedTo is the highest MAX over its capacity by which a claim has been granted, or zero. Only an import goes by it.
+	liftedTo int64
 }
 
 // The flags of a stored pool.
@@ -387,6 +390,8 @@ const (
 	isLasting = 1 << iota
 	// hasTakingUpTo is set unless that is the capacity, or nothing is being taken.
 	hasTakingUpTo
+	// isLifted is new in cluster version 4.
+	isLifted
 )
 
 // open reads a pool, which may be absent. It reports false if the transaction has refused or is blocked instead.
@@ -434,6 +439,9 @@ func (p *pool) readSums(e table.Entry) codec.Reader {
 	if p.takingUpTo = p.capacity; flags&hasTakingUpTo != 0 {
 		p.takingUpTo = r.Int()
 	}
+	if flags&isLifted != 0 {
+		p.liftedTo = r.Int()
+	}
 	return r
 }
 
@@ -452,6 +460,8 @@ func (p *pool) save() {
 	var flags uint64
 	if p.lasting {
 		flags |= isLasting
+	} else if p.liftedTo > p.capacity {
+		flags |= isLifted
 	}
 	if p.taking > 0 && p.takingUpTo != p.capacity {
 		flags |= hasTakingUpTo
@@ -463,6 +473,9 @@ func (p *pool) save() {
 	if flags&hasTakingUpTo != 0 {
 		b = codec.AppendInt(b, p.takingUpTo)
 	}
+	if flags&isLifted != 0 {
+		b = codec.AppendInt(b, p.liftedTo)
+	}
 	e := table.Entry{Key: p.key, Value: bytes.Clone(p.held.append(b)), Version: p.tx.basis.Next, Kind: table.Pooled}
 	if !p.lasting && p.sold == 0 && !p.isUndecided() {
 		e.Expiry = table.DueAt(p.held.last())
@@ -472,6 +485,10 @@ func (p *pool) save() {
 
 // count adds the amount of a claim, which is negative if that is going.
 func (p *pool) count(e table.Entry, amount int64, as stake) {
+	limit, isOwn := p.tx.limits[string(e.Key)]
+	if isOwn && limit <= basket.MaxAmount && p.tx.basis.InUse >= compat.V4 {
+		p.liftedTo = max(p.liftedTo, limit)
+	}
 	switch due := e.Expiry.Due().Elapsed; as {
 	case firmStake:
 		if p.version == 0 {
@@ -491,7 +508,6 @@ func (p *pool) count(e table.Entry, amount int64, as stake) {
 	case freeingStake:
 		p.freeing += amount
 	case takingStake:
-		limit, isOwn := p.tx.limits[string(e.Key)]
 		if !isOwn {
 			limit = p.capacity
 		}

@@ -65,7 +65,7 @@ func (c *conn) noteRequests(requests []parsed, whole bool) bool {
 		if whole && len(requests) == 1 {
 			stalled = c.stalled(now)
 			next = c.awaiting(first, now.Add(-stalled))
-		} else if len(requests) > 1 && isOwn && slices.EqualFunc(first.args, requests[1].args, bytes.Equal) {
+		} else if len(requests) > 1 && isOwn && slices.EqualFunc(first.args, requests[1].args, bytes.Equal) && !c.cameAtOnce(now) {
 			stalled = c.server.Gateway.Stalled(now) // It has been sent again.
 		}
 	}
@@ -88,16 +88,28 @@ func (c *conn) noteRequests(requests []parsed, whole bool) bool {
 	return reason == ""
 }
 
+// cameAtOnce reports whether all the input had come just after the last reply, so that no timeout can lie between its requests.
+func (c *conn) cameAtOnce(now time.Time) bool {
+	age, _ := c.silence()
+	return now.Sub(c.replies.lastSent())-age < closePause
+}
+
+// silence returns how long ago the last input came, if the kernel tells.
+func (c *conn) silence() (age time.Duration, known bool) {
+	if socket, isTCP := tcp.Underlying(c.socket).(*net.TCPConn); isTCP {
+		return tcp.Silence(socket)
+	}
+	return 0, false
+}
+
 // stalled returns for how long the request that has just been read has waited in the socket.
 func (c *conn) stalled(now time.Time) time.Duration {
 	stalled := c.server.Gateway.Stalled(now)
 	if stalled == 0 {
 		return 0
 	}
-	if socket, isTCP := tcp.Underlying(c.socket).(*net.TCPConn); isTCP {
-		if age, known := tcp.Silence(socket); known {
-			return min(stalled, age)
-		}
+	if age, known := c.silence(); known {
+		return min(stalled, age)
 	}
 	// A connection that has just been accepted may have waited in the listener's queue, so its own age says nothing.
 	return min(stalled, now.Sub(c.replies.lastSent()))

@@ -111,6 +111,17 @@ func TestAUnixConnectionThatIsAcceptedAfterAStallMayHaveWaitedThroughIt(t *testi
 	}
 }
 
+func TestAPipelineOfTwoCopiesThatFollowsAReplyAtOnceIsNotTakenForAResend(t *testing.T) {
+	t.Parallel()
+	c := startWoken(t).dial()
+	c.Write(encode("PING"))
+	c.reply()
+	c.Write(append(encode("CAS.GET", "a"), encode("CAS.GET", "a")...))
+	if c.reply() == "closed" || c.reply() == "closed" {
+		t.Error("it has lost its connection")
+	}
+}
+
 // It looks like a request that phpredis has sent again. After the close, that library waits out its timeout for the second reply.
 func TestKnownF20APipelineThatBeginsWithTwoCopiesIsClosedAfterAStall(t *testing.T) {
 	t.Parallel()

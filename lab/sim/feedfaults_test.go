@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/feed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/recorder"
 	"github.com/brightgate/tutti/internal/protocol/repair"
+	"github.com/brightgate/tutti/internal/protocol/root"
 )
 
 // startFeed has ensemble 0 record every key. Only keepFeed trims it.
@@ -65,6 +67,24 @@ func TestALossOfDataAddsNoEntryToAFeedAndRepeatsNoNumber(t *testing.T) {
 		s.write(s.leader(0), 1)
 		next, last := f.entries()[len(kept)], lost[len(lost)-1]
 		s.require(next.ID.Number() > last.ID.Number(), "%s follows %s, which was lost", describe(next), describe(last))
+	})
+}
+
+// Its source may have had such a feed after the backup, and numbers leap only from cluster version 4 on.
+func TestARestoredClusterIsGivenNoNewFeedUntilItsUpgradeIsFinal(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, upgrading(calm(4, 1)), 3, func(s *story, _ []*node) {
+		add := root.AddFeed(meta.Feed{Name: "all", Prefixes: []string{""}, MaxMemory: 1 << 20})
+		s.order(func(state *meta.State) ([]meta.Record, error) {
+			restored := *state.Cluster
+			restored.Generation = s.second()
+			return []meta.Record{&restored}, nil
+		})
+		s.refused(add, "upgrade finalize")
+		s.rollForward(s.nodes...)
+		s.order(root.Finalize(compat.V4))
+		s.await("the upgrade is final", func() bool { return s.latest.Cluster.Version == compat.V4 })
+		s.order(add)
 	})
 }
 

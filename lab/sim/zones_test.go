@@ -108,6 +108,24 @@ func TestAZoneThatIsDeclaredLostKeepsOnePeerUntilItIsReplaced(t *testing.T) {
 	})
 }
 
+func TestADeadZoneThatIsPartlyDeclaredLostIsMadeGood(t *testing.T) {
+	t.Parallel()
+	p := fleetOf(6, 5, 6)
+	p.zones, p.healAfter = 3, 5*time.Second
+	tell(t, p, func(s *story) {
+		s.settle()
+		s.order(root.SetZoning(new(meta.Quotas("a=2,b=2,c=1")), nil))
+		s.settle()
+		lost, down, witness := s.zoneNodes("a")[0], s.zoneNodes("a")[1], s.zoneNodes("b")[0]
+		lost.lost = true
+		lost.destroy()
+		down.crash()
+		witness.step(func() { witness.core.MarkLost(lost.id, func() {}) })
+		s.require(s.sell(s.healAfter+s.leases(60), func() bool { return s.everyEnsemble(s.hasFourRunning) }), "the zone is not made good")
+		s.join(s.newNode("new"))
+	})
+}
+
 func TestADrainWaitsForTheOnlyNodeThatFits(t *testing.T) {
 	t.Parallel()
 	inThreeZones(t, func(s *story) {

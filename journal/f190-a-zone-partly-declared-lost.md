@@ -10,6 +10,6 @@
 
 **What we left.** `lostZone` is still a second rule. It decides whether many nodes that are down are healed together, and keeps peers off the rest of their zone. If it counted lost nodes, their replacements would get no peers.
 
-**Tests.** `root.TestOtherZonesStandInForOneThatIsPartlyDeclaredLost` and `root.TestNoZoneStandsInForALostNodeBesideARestart`. The model used to ask the root which zone was lost, and now judges that by its own clock. `root.TestAnyHistoryEndsWell` no longer adds nodes at its end, which would have forgiven a drain that should have been refused.
+**Tests.** `sim.TestADeadZoneThatIsPartlyDeclaredLostIsMadeGood`, with the planted bug `lost-zone-takes-the-dead-for-living`, `root.TestOtherZonesStandInForOneThatIsPartlyDeclaredLost` and `root.TestNoZoneStandsInForALostNodeBesideARestart`. The model used to ask the root which zone was lost, and now judges that by its own clock. `root.TestAnyHistoryEndsWell` no longer adds nodes at its end, which would have forgiven a drain that should have been refused.
 
 **Cost.** The cluster rebalances when such a zone's nodes return, as after any lost zone.

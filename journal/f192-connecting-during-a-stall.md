@@ -12,4 +12,4 @@
 
 **What it costs.** Off TCP, a nameless client that connects within 0.2 s after a stall of 1.9 s can lose its connection needlessly. Its request has not run.
 
-**What is left.** The same test noted that a fresh pipeline which begins with two identical `CAS.GET`s still counts as stalled, and so can hang as in F152. With such pipelines, all eight workers of that bug's script did hang. Its bytes are those of a request that was sent again, as in [F20](f20-phpredis-and-its-own-timeout.md). Sparing it could sell a seat twice, so we keep the close. `resp.TestKnownF20APipelineThatBeginsWithTwoCopiesIsClosedAfterAStall` shows it.
+**What is left.** The same test noted that a fresh pipeline which begins with two identical `CAS.GET`s still counts as stalled, and so can hang as in F152. With such pipelines, all eight workers of that bug's script did hang. Its bytes are those of a request that was sent again, as in [F20](f20-phpredis-and-its-own-timeout.md). Sparing it could sell a seat twice, so we keep the close, unless the kernel shows that both copies came within 0.1 s of the connection's last reply. No timeout can lie between those, and a busy worker sends just so. `resp.TestAPipelineOfTwoCopiesThatFollowsAReplyAtOnceIsNotTakenForAResend` has that case. After a pause the close remains. `resp.TestKnownF20APipelineThatBeginsWithTwoCopiesIsClosedAfterAStall` shows that.

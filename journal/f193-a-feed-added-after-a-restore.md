@@ -8,7 +8,7 @@
 
 **Fix.** A restored cluster below version 4 refuses a new feed, and says to finalize. Restoring every backup at version 4 would have ended the way back even for those who use no feeds. It would also have missed a cluster that 0.5.0 had restored.
 
-**Test.** `root.TestARestoredClusterGetsNoFeedUntilItsNumbersLeap`.
+**Tests.** `root.TestARestoredClusterGetsNoFeedUntilItsNumbersLeap`, and `sim.TestARestoredClusterIsGivenNoNewFeedUntilItsUpgradeIsFinal` with the planted bug `feed-added-to-an-old-restore`.
 
 **Cost.** Such a cluster must give up the way back to 0.5.0 to get a new feed.
 

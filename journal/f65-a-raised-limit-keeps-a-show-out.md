@@ -8,6 +8,10 @@
 
 **The fix that was undone (F203).** In d6bd483b the refusal asked for the present limit, as `--max 8`. But nothing stored tells `MAX` from `OF`, so the flag lifted every shared pool that takes had made. An independent test gave it for a fan's limit, and a car park of 5 places then had 8 sold. A refusal is better than that.
 
-**Other options.** Letting an import pass the capacity of every such pool oversells in the same way. A flag that names the pools' prefix should work, as should a pool that records how it was made. Neither has been tried.
+**Fix.** A pool that takes have made stores the highest `MAX` over its capacity by which it has granted a claim, and an import goes by that. Recording only how the pool was made would not have said what the limit is. No flag is needed, and a car park that only `OF` has used stays at its capacity.
 
-**Test.** `known.TestKnownF65` shows the refusal.
+**Test.** `bulk.TestAnImportGoesByAPoolsRaisedLimitOnlyIfATakeFromItHasHadThat`.
+
+**Cost.** A byte or two in such a pool, from cluster version 4 on.
+
+**What stays open.** A restore makes these pools afresh from their claims, which come in any order, so it forgets that limit. The next take with it mends the pool. `bulk.TestKnownF65ARestoreForgetsThatALimitWasRaised` shows the refusal.

@@ -46,7 +46,6 @@ func TestKnownF54(t *testing.T) { show(t) }
 func TestKnownF55(t *testing.T) { show(t) }
 func TestKnownF56(t *testing.T) { show(t) }
 func TestKnownF57(t *testing.T) { show(t) }
-func TestKnownF65(t *testing.T) { show(t) }
 func TestKnownF73(t *testing.T) { show(t) }
 func TestKnownF74(t *testing.T) { show(t) }
 func TestKnownF77(t *testing.T) { show(t) }

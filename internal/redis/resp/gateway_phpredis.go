@@ -91,7 +91,7 @@ func (c *conn) noteRequests(requests []parsed, whole bool) bool {
 // cameAtOnce reports whether all the input had come just after the last reply, so that no timeout can lie between its requests.
 func (c *conn) cameAtOnce(now time.Time) bool {
 	age, _ := c.silence()
-	return now.Sub(c.replies.lastSent())-age < closePause
+	return (now.Sub(c.replies.lastSent()) - age).Abs() < closePause
 }
 
 // silence returns how long ago the last input came, if the kernel tells.

@@ -61,7 +61,7 @@ var feedBugs = []mutant{
 	{"recorder-gap-passes-pending", "a restored group gets its error while the backup's last entries are pending",
 		[]edit{{"protocol/recorder", "g.beforeGap == 0 && g.pending == 0", "g.beforeGap == 0"}}},
 	{"feed-repeats-numbers", "after a loss of data, a feed uses the numbers of the lost entries again",
-		[]edit{{"protocol/ensemble", "w.Generation = p.View.Generation", ""}}},
+		[]edit{{"protocol/ensemble", "w.Generation, w.MayDoubt = p.View.Generation, true", "w.MayDoubt = true"}}},
 	{"feed-records-a-renewal", "a recovery puts every key into the feed again",
 		[]edit{{"protocol/ensemble", "r.writing = true", ""}}},
 	{"feed-counts-twice-in-a-repair", "a node that repairs a feed's entries counts them beside the room that it has reserved for them",

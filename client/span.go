@@ -19,9 +19,12 @@ type Span struct {
 	Stages   *Stages
 }
 
-// Reviewer is asked from time to time about a Span that is slow.
+// Reviewer follows a Span. It is called under no lock.
 type Reviewer interface {
-	// CallsOff reports whether the call is to end as soon as its outcome is final. It must then not be used for another.
+	// Deciding comes before the step by which the request may take effect is queued, and so before its Sender is asked.
+	Deciding()
+	// CallsOff is asked from time to time about a request that is slow. If it says so, the call ends as soon as its outcome is final,
+	// and must not be used for another.
 	CallsOff() bool
 }
 

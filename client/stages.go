@@ -7,14 +7,13 @@ import (
 )
 
 // StageNames lists the parts of a Span's time. It waits for room in the client's window; for its ticket and its checks; for other
-// requests that have its keys; for its turn among those of its caller; and then for its prepares, its positions and its decision.
-var StageNames = [...]string{"window", "check", "contest", "turn", "prepare", "position", "decide"}
+// requests that have its keys; and then for its prepares, its positions and its decision.
+var StageNames = [...]string{"window", "check", "contest", "prepare", "position", "decide"}
 
 const (
 	inWindow = iota
 	checking
 	contesting
-	awaitingTurn
 	preparing
 	positioning
 	deciding
@@ -51,11 +50,7 @@ func (s *Stages) note(step *basket.Step, sent, ended time.Duration) {
 	if !holdsCallUp {
 		return
 	}
-	if step.Writes {
-		s.countTo(sent, awaitingTurn)
-	} else {
-		s.countTo(sent, inWindow)
-	}
+	s.countTo(sent, inWindow)
 	if step.Waits {
 		stage = contesting
 	}

@@ -42,6 +42,9 @@ func (d *conductor) callFor(step *basket.Step, whole *Call, sender Sender, now i
 	s.slot, s.relay.Group, s.relay.Payer, s.relay.Costly = step.Slot, d.group, d.payer, step.Bytes > ordinaryBytes
 	if step.Decides {
 		s.relay.Sender = sender
+		if reviewer := whole.named.reviewer; reviewer != nil {
+			reviewer.Deciding()
+		}
 	}
 	if step.Tidies {
 		s.begin(now + tidyFor)

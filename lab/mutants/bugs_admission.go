@@ -87,6 +87,8 @@ var hangUpBugs = []mutant{
 		[]edit{{"redis/gateway", "&& !c.sender.Connected(instant) {", "&& false {"}}},
 	{"hang-up-after-pause", "a caller that was connected before a pause is taken to be so after it",
 		[]edit{{"redis/gateway", "max(since, instant.Add(-senderTrust))", "since"}}},
+	{"hang-up-before-decision", "a caller is not asked again once its basket's decision has been launched",
+		[]edit{{"redis/gateway", "s.command, s.launched, now)", "s.command, 0, now)"}}},
 	{"hang-up-before-read", "a caller is not asked again once its write has been launched, so a read may have passed it",
 		[]edit{{"redis/gateway", "max(since, instant.Add(-senderTrust))", "instant.Add(-senderTrust)"}}},
 }

@@ -59,6 +59,16 @@ func (w Wakes) Run() {
 // Has reports whether a new command of one slot must Join.
 func (s *Sequence) Has(slot int) bool { return s.lanes[uint16(slot)] != nil }
 
+// SpansAny reports whether a request across slots has one that matches.
+func (s *Sequence) SpansAny(matches func(slot int) bool) bool {
+	for slot, l := range s.lanes {
+		if matches(int(slot)) && slices.ContainsFunc(l.stakes, func(st stake) bool { return st.place.spans }) {
+			return true
+		}
+	}
+	return false
+}
+
 // Join takes in a command of one slot.
 func (s *Sequence) Join(p *Place, uses Footprint) {
 	s.begin(p, false)

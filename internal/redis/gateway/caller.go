@@ -36,13 +36,16 @@ type caller struct {
 	scriptsCostlyUntil atomic.Int64
 
 	connection admission.Connection
-	delays     delays
 	// onlyReads is as in Expect.
 	onlyReads bool
 
+	// mu is taken after the locks of the fence.
 	mu       sync.Mutex
 	order    admission.Turns[holder]
 	sequence admission.Sequence
+	// cramped counts the commands that wait for room for a reply. None has got any since crampedAt.
+	cramped   int
+	crampedAt time.Time
 }
 
 func (g *Gateway) newCaller(from netip.Addr, sender *resp.Sender, account *account, charged *fair.Account) *caller {

@@ -358,7 +358,7 @@ func (l *line) makeRoom(tooBig *wire.Error) {
 	l.costly = l.costly || size > costlyReply
 	l.caller.gateway.recall(l.waiting[:min(len(l.waiting), maxRun)]...)
 	// The margin lets a value that keeps growing be read at last.
-	l.caller.delays.reserve(l.waiting[0], size+size/8, func(waited bool, err *wire.Error) {
+	l.caller.reserve(l.waiting[0], size+size/8, func(waited bool, err *wire.Error) {
 		l.justAnswered = l.justAnswered || waited
 		if l.waiting[0].Unheard() {
 			// A few bytes of requests can stand for gigabytes of replies.

@@ -183,6 +183,24 @@ func TestACallerIsAskedAgainOnceItsWriteHasBeenLaunched(t *testing.T) {
 	}
 }
 
+func TestDecisionsShareOneLookForAHangUpThatComesAfterTheirLaunch(t *testing.T) {
+	looks, g := 0, &Gateway{pauses: newPauseWatch(discard)}
+	c := &caller{gateway: g, sender: &resp.Sender{HungUp: func() bool { looks++; return false }}}
+	launch := func(key string) *span {
+		s := &span{caller: c, command: &resp.Forwarded{Writes: true}}
+		s.command.Uses.Add(admission.Sets, []byte(key))
+		s.permit = c.enter(s.command.Uses, time.Now(), nil)
+		s.Deciding()
+		return s
+	}
+	first, second := launch("a"), launch("b")
+	c.sender.Connected(first.launched)
+	now := g.pauses.timeOf(second.launched + 1)
+	if !first.Waiting(now) || !second.Waiting(now) || looks != 2 {
+		t.Errorf("after a look that was too early, there have been %d more", looks-1)
+	}
+}
+
 func TestWritesThatSatOutAPauseAreRefused(t *testing.T) {
 	p := newPauseWatch(discard)
 	at := func(d time.Duration) time.Time { return p.start.Add(d) }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/admission"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/redis/resp"
@@ -33,8 +34,10 @@ type span struct {
 	place admission.Place
 	// joined is when it was taken in, answered is as in a line, and started is when the call was.
 	joined, answered, started time.Time
-	stages                    client.Stages
-	isCalledOff               atomic.Bool
+	// launched is as in a line.
+	launched    mono.Time
+	stages      client.Stages
+	isCalledOff atomic.Bool
 }
 
 // valueCopies is how often a value is held on its way to the reply.
@@ -50,7 +53,6 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 	if s.permit = f.Permit; f.Writes {
 		c.sender.CatchUp()
 	}
-	c.delays.add(s, s.slots)
 	c.mu.Lock()
 	for _, slot := range s.slots {
 		c.placeEarlier(slot)
@@ -119,16 +121,22 @@ func (s *span) isPartlyDown(downFor time.Duration) bool {
 	return isDown != nil && slices.ContainsFunc(s.slots, isDown) && slices.ContainsFunc(s.slots, func(slot int) bool { return !isDown(slot) })
 }
 
-// Waiting implements client.Sender.
-func (s *span) Waiting(time.Time) bool {
-	return s.command.Permit.Launch(admission.Slow) && s.hindrance(time.Now()) == nil
+// Deciding implements client.Reviewer. Decisions that are then sent together share one look for their caller's hang-up.
+func (s *span) Deciding() {
+	s.permit.Launch(admission.Slow)
+	s.launched = s.caller.gateway.pauses.instant(time.Now())
 }
 
-func (s *span) hindrance(now time.Time) *wire.Error {
+// Waiting implements client.Sender.
+func (s *span) Waiting(now time.Time) bool {
+	return s.permit.Stage() == admission.Launched && s.caller.mayWrite(s.command, s.launched, now) == nil
+}
+
+func (s *span) hindrance() *wire.Error {
 	if !s.command.Writes {
 		return nil
 	}
-	return s.caller.mayWrite(s.command, s.caller.gateway.pauses.instant(now), now)
+	return s.caller.mayWrite(s.command, 0, time.Now())
 }
 
 // Prefetch implements client.Sender.
@@ -139,7 +147,6 @@ func (s *span) ended() {
 	switch refusal := nodeError(err); {
 	case err == nil:
 		s.caller.gateway.spanTimes.observe(s, s.caller.gateway.cfg.Log)
-		s.caller.delays.remove(s)
 		s.caller.reply(f, wire.Encode(f.RESP3, func(out *wire.Output) { writeSpanned(out, s.call.Reply) }))
 	case errors.Is(err, client.ErrUnknown) && refusal != nil && refusal.Code == wire.Lost:
 		s.fail(refusal) // Sending it again would tell no more.
@@ -149,12 +156,12 @@ func (s *span) ended() {
 		size, _ := strconv.Atoi(refusal.Text)
 		s.room = size + size/8
 		s.recall()
-		s.caller.delays.reserve(f, valueCopies*s.room, s.roomMade)
+		s.caller.reserve(f, valueCopies*s.room, s.roomMade)
 	case lastingError(err) == nil && !errors.Is(err, client.ErrBusy) && s.triesAgain():
 		s.recall()
 		s.start()
 	default:
-		s.fail(cmp.Or(lastingError(err), s.hindrance(time.Now()), neverSent(f.Permit, err)))
+		s.fail(cmp.Or(lastingError(err), s.hindrance(), neverSent(f.Permit, err)))
 	}
 }
 
@@ -169,7 +176,7 @@ func (s *span) triesAgain() bool {
 	hasGainedTime := c.gateway.pauses.timeOf(s.place.Answered()).After(s.started)
 	c.mu.Unlock()
 	hasTime := hadPrecedence || hasGainedTime && !s.isPartlyDown(patience)
-	return hasTime && !s.isCalledOff.Load() && s.hindrance(time.Now()) == nil
+	return hasTime && !s.isCalledOff.Load() && s.hindrance() == nil
 }
 
 // recall is for a call that has had no effect, and is to be made again.
@@ -184,7 +191,6 @@ func (s *span) fail(err *wire.Error) {
 	if s.isPartlyDown(patience) {
 		answered = time.Now()
 	}
-	c.delays.remove(s)
 	c.gateway.leave(f.Permit, s.answered)
 	c.vacate(f.Place, answered)
 	f.Fail(err)

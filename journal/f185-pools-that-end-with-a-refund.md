@@ -20,7 +20,9 @@ The same test gave `skip` by mistake, in a new cluster, for an absent pool outsi
 | Refuse unless this cluster has exported the file. | Built first. The test of [F161](f161-refunded-claims-came-back.md) then failed, since a show that had moved away and back was refused. |
 | **Refuse unless it has exported the file, or remembers a delete that found keys there.** | Chosen. A pool cannot have ended where its show has never been. A restore keeps that memory. |
 
-**Test.** `bulk.TestSkipTakesAnAbsentPoolForEndedOnlyWhereItsShowHasBeen`.
+A second independent test passed that refusal by killing an import that had `write`, and taking it up with `skip` (F211). Only a first run compares, and a later one would find the pools that the first had half made. So the closure now notes that choice.
+
+**Tests.** `bulk.TestSkipTakesAnAbsentPoolForEndedOnlyWhereItsShowHasBeen` and `bulk.TestAWrongSkipIsRefusedInARunThatTakesAnImportUpAgain`.
 
 **Cost.** If a show follows its neighbour to a new cluster, and one of their pools has ended there, it needs `write`.
 

@@ -47,6 +47,7 @@ func (g *Group) Claim(ctx context.Context, s Claim) (entries []*feed.Entry, rest
 	}
 	for range tries {
 		o.Selection = s.Selection
+		o.Count = g.gauge.fitting(s.Count)
 		result, err := g.order(ctx, o)
 		if err != nil {
 			return nil, rest, err
@@ -103,14 +104,15 @@ func (v *view) settle(consumer string) (due bool) {
 	return due
 }
 
-// fetchPending returns the first of some entries, up to about feed.MaxBytes, without those of ensembles that are down. Rest is the next, or zero.
+// fetchPending returns the first of some entries, as many as come soon and up to about feed.MaxBytes, without those of ensembles that are down. Rest is the next, or zero.
 func (v *view) fetchPending(ctx context.Context, missing []feed.Pending, l loan) (entries []*feed.Entry, rest feed.ID, _ error) {
 	// A node's answer may be cut short. It has at least the first entry that is missing, if it serves that.
+	found := map[feed.ID]*feed.Entry{}
 	for bytes, began := 0, time.Now(); len(missing) > 0; {
-		if bytes >= feed.MaxBytes {
+		if bytes >= feed.MaxBytes || bytes > 0 && time.Since(began) > patience {
 			return entries, missing[0].ID, nil
 		}
-		spans, found := spansOf(missing), map[feed.ID]*feed.Entry{}
+		spans := spansOf(slices.DeleteFunc(slices.Clone(missing), func(p feed.Pending) bool { return found[p.ID] != nil }))
 		for _, news := range v.fetch(ctx, spans, l) {
 			if news.Ensemble == spans[0].Ensemble && news.First > spans[0].From {
 				return nil, rest, feed.Trimmed

@@ -2,6 +2,7 @@ package consumer
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,11 +18,15 @@ type oneNode struct {
 	ensembles, entries, entryBytes int
 	roundTrip, perByte             time.Duration
 
+	// pending is what a claim gets. A group of the feed "frozen" gets no answer from its home once isFrozen is set.
+	pending  []feed.Pending
+	isFrozen bool
+
 	mu   sync.Mutex
 	next map[int]uint64
-	// freeAt is when the link has sent all its answers. Sending counts their bytes, and mostSending is its peak.
-	freeAt               time.Time
-	sending, mostSending int
+	// freeAt is when the link has sent all its answers. Sent counts their bytes, sending those that are under way, and mostSending is its peak.
+	freeAt                     time.Time
+	sent, sending, mostSending int
 }
 
 func (n *oneNode) Ensembles() int             { return n.ensembles }
@@ -32,9 +37,14 @@ func (n *oneNode) Ask(ctx context.Context, _ int, command string, message []byte
 	n.mu.Lock()
 	if r := codec.NewReader(message); command == feed.QuestionCommand {
 		reply = n.answer(feed.ReadQuestion(&r)).Append(nil)
+	} else if o := feed.ReadOrder(&r); o.Feed != "frozen" || !n.isFrozen {
+		reply = n.carryOut(o).Append(nil)
 	} else {
-		reply = n.carryOut(feed.ReadOrder(&r)).Append(nil)
+		n.mu.Unlock()
+		<-ctx.Done()
+		return nil, ctx.Err()
 	}
+	n.sent += len(reply)
 	n.freeAt = time.Now().Add(max(time.Until(n.freeAt), 0) + n.perByte*time.Duration(len(reply)))
 	n.sending += len(reply)
 	n.mostSending = max(n.mostSending, n.sending)
@@ -61,6 +71,9 @@ func (n *oneNode) answer(q feed.Question) *feed.Answer {
 
 func (n *oneNode) carryOut(o feed.Order) *feed.Result {
 	r := new(feed.Result)
+	if o.Verb == feed.Claim {
+		r.Entries = n.pending[:min(o.Count, len(n.pending))]
+	}
 	for _, p := range o.Entries {
 		if ensemble := p.ID.Ensemble(); p.ID.Number() == n.next[ensemble] {
 			n.next[ensemble]++
@@ -127,5 +140,50 @@ func TestAFarFeedIsFoundEmptyBesideConsumersThatWait(t *testing.T) {
 		}
 		stop()
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestConsumersWhoseHomeIsFrozenHoldUpNoOtherFeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, groups := &oneNode{ensembles: 4, entries: 10_000, entryBytes: 16_000, next: map[int]uint64{}}, new(Groups)
+		read := func(feedName string) error {
+			began := time.Now()
+			_, err := groups.Get(n, feedName, "g").Read(t.Context(), Request{Consumer: "c", Count: 500})
+			if took := time.Since(began); took > 2*patience || err == nil && took > pollEvery {
+				t.Errorf("a read of %s takes %v", feedName, took)
+			}
+			return err
+		}
+		err := read("frozen")
+		synctest.Wait()
+		n.isFrozen = true
+		for range 100 {
+			go func() { _ = read("frozen") }()
+		}
+		synctest.Wait()
+		if err = errors.Join(err, read("sound")); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestAClaimOnASlowLinkAnswersSoonAndFetchesFewEntriesTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const at20Mbit = 400 * time.Nanosecond
+		n := &oneNode{ensembles: 16, entries: 32, entryBytes: 16_000, perByte: at20Mbit}
+		for i := range n.ensembles * n.entries {
+			n.pending = append(n.pending, feed.Pending{ID: feed.NewID(1, i%n.ensembles, uint64(i/n.ensembles))})
+		}
+		for g, first := n.group(), time.Now(); len(n.pending) > 0; {
+			began := time.Now()
+			entries, _, err := g.Claim(t.Context(), Claim{Consumer: "c", Selection: feed.Selection{To: feed.LastID, Count: 500}})
+			if n.pending = n.pending[len(entries):]; time.Since(began) > 3*patience || time.Since(first) > 15*time.Second {
+				t.Fatalf("a claim has %d entries after %v, with %d left and the error %v", len(entries), time.Since(began), len(n.pending), err)
+			}
+		}
+		if time.Sleep(time.Minute); n.sent > 3*feed.MaxBytes {
+			t.Errorf("the link has carried %d bytes", n.sent)
+		}
 	})
 }

@@ -46,8 +46,6 @@ var (
 type Groups struct {
 	mu   sync.Mutex
 	read map[[2]string]*Group
-	// memory is what their fetches share.
-	memory *semaphore.Weighted
 }
 
 // Get returns a group, which need not exist.
@@ -60,10 +58,7 @@ func (gs *Groups) Get(cluster Cluster, feedName, name string) *Group {
 		if gs.read == nil || len(gs.read) == mostKept {
 			gs.read = map[[2]string]*Group{}
 		}
-		if gs.memory == nil {
-			gs.memory = semaphore.NewWeighted(fetchedAtOnce)
-		}
-		g = &Group{memory: gs.memory, cluster: cluster, feed: feedName, name: name}
+		g = &Group{memory: semaphore.NewWeighted(fetchedAtOnce), cluster: cluster, feed: feedName, name: name}
 		gs.read[[2]string{feedName, name}] = g
 	}
 	return g

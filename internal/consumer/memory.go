@@ -3,6 +3,7 @@ package consumer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -12,10 +13,12 @@ import (
 // This file says how large a fetch may be, and when it may start.
 
 const (
-	// fetchedAtOnce bounds the bytes of one client's fetches, however many consumers it has. Decoding takes a few times as much.
+	// fetchedAtOnce bounds the bytes of one group's fetches, however many consumers it has. Decoding takes a few times as much.
 	fetchedAtOnce = 4 * feed.MaxBytes
 	leastFetched  = 64 << 10
 )
+
+var errCrowded = errors.New("the group's other consumers are fetching too much here; give a smaller COUNT")
 
 // A gauge is what a group's last fetches have shown.
 type gauge struct {
@@ -25,13 +28,18 @@ type gauge struct {
 
 func (g *gauge) most() int64 { return cmp.Or(g.mostBytes.Load(), feed.MaxBytes) }
 
+// fitting returns how many of some entries one fetch is likely to bring.
+func (g *gauge) fitting(count int) int {
+	return min(count, int(g.most()/max(g.entryBytes.Load(), 1))+1)
+}
+
 // A loan is the memory of one fetch, until its entries have been handed out or dropped.
 type loan struct {
 	*Group
 	bytes int64
 }
 
-// borrow waits for memory that so many entries are unlikely to exceed.
+// borrow waits a while for memory that so many entries are unlikely to exceed.
 func (g *Group) borrow(ctx context.Context, count int) (loan, error) {
 	const margin = 4
 	l := loan{g, g.gauge.most()}
@@ -40,7 +48,12 @@ func (g *Group) borrow(ctx context.Context, count int) (loan, error) {
 	} else if each > 0 {
 		l.bytes = min(l.bytes, max(margin*each*int64(count), leastFetched))
 	}
-	return l, g.memory.Acquire(ctx, l.bytes)
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if g.memory.Acquire(ctx, l.bytes) != nil {
+		return l, errCrowded
+	}
+	return l, nil
 }
 
 func (l loan) repay() { l.memory.Release(l.bytes) }

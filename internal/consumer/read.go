@@ -58,6 +58,8 @@ func (g *Group) Read(ctx context.Context, r Request) ([]*feed.Entry, error) {
 			entries, err = g.take(ctx, v, r)
 		}
 		switch {
+		case err == errCrowded && now.Before(end) && ctx.Err() == nil:
+			continue
 		case err != errAgain && err != nil || len(entries) > 0:
 			return entries, err
 		case err == nil && !now.Before(end) && sure && v.isSure(began):

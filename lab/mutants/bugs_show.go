@@ -69,6 +69,8 @@ var showBugs = []mutant{
 		[]edit{{"protocol/bulk", "item.Used = 0", ""}}},
 	{"bulk-forgets-a-raised-limit", "a show cannot be put back once a fan has used her raised limit",
 		[]edit{{"protocol/kv", "max(p.capacity, p.liftedTo, claim.Used)", "max(p.capacity, claim.Used)"}}},
+	{"bulk-skips-what-it-began-to-write", "a second run leaves other shows' claims out of the pools that the first had begun to make",
+		[]edit{{"protocol/bulk", " && held.WritesOthers", " && false"}}},
 	{"bulk-guesses-at-other-claims", "an import writes another show's claim unasked, although that may have been refunded here",
 		[]edit{{"protocol/bulk", "o.Others != WriteOthers", "false"}}},
 	{"bulk-skips-claims-of-a-new-pool", "an import makes a pool without the other shows' claims",

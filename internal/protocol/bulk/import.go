@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -195,10 +196,10 @@ func (c *Command) write(ensemble int, late bool, done int) error {
 }
 
 func (c *Command) orderOf(verb Verb, ensemble int, b Batch) Order {
-	return Order{Verb: verb, Ensemble: ensemble, From: b.From, Items: b.Items, Pools: b.Pools, Others: c.Others, WasHere: c.wasHere()}
+	return Order{Verb: verb, Ensemble: ensemble, From: b.From, Items: b.Items, Pools: b.Pools, WasHere: c.wasHere()}
 }
 
 // wasHere reports whether the show is known to have been in this cluster. A pool of its claims that is absent has then ended here.
 func (c *Command) wasHere() bool {
-	return c.FromHere || slices.ContainsFunc(c.past, func(p kv.Closure) bool { return p.File == 0 && p.Done > 0 && p.Overlaps(string(c.Prefix)) })
+	return c.FromHere || slices.ContainsFunc(c.past, func(p kv.Closure) bool { return p.File == 0 && p.Done > 0 && bytes.HasPrefix(c.Prefix, p.Prefix) })
 }

@@ -63,7 +63,7 @@ func isAtRest(all []kv.Closures, held *kv.Closure) bool {
 func Saved(all []kv.Closures, restarted []bool, generation uint32) (saved kv.Closures) {
 	for _, found := range jobsOf(all) {
 		if job := halfDone(all, found.Prefix, restarted); job != nil {
-			c := kv.Closure{Job: *job, Run: latestOf(all, job.Prefix).Run, Stage: kv.ChangingKeys}
+			c := kv.Closure{Job: *job, Run: latestOf(all, job.Prefix).Run, Stage: kv.ChangingKeys, WritesOthers: writesOthers(all, *job)}
 			for _, closures := range all {
 				held := cmp.Or(closureOf(closures, job.Prefix), new(kv.Closure))
 				if c.Pools = append(c.Pools, held.Pools...); held.Run == c.Run && isWhole(held, generation) {

@@ -110,3 +110,19 @@ func TestAnImportGoesByAPoolsRaisedLimitOnlyIfATakeFromItHasHadThat(t *testing.T
 		}
 	}
 }
+
+func TestAWrongSkipIsRefusedInARunThatTakesAnImportUpAgain(t *testing.T) {
+	export := file{claim("a:{p}1", 1, 3, 0), claim("b:{p}1", 2, 3, 0)}
+	for stop, err := 1, errKilled; err != nil; stop++ {
+		c := newCluster()
+		c.stopsIn = stop
+		err, c.stopsIn = c.move("a:", export), 0
+		for _, c := range []*cluster{c.restored(), c} {
+			if c.moveWith(SkipOthers, false, "a:", export) == nil && !c.has("b:{p}1") {
+				t.Fatalf("after %d orders, the other show's places are free", stop)
+			}
+		}
+		must(t, errors.Join(c.move("a:", export), c.open("a:", false)))
+		c.expectParking(t, kv.Sums{Capacity: 3, Sold: 3})
+	}
+}

@@ -38,6 +38,8 @@ var (
 		"Otherwise, or if you are not sure, give --other-claims write, which keeps their places taken, and then release any that have been refunded")
 	errMayBeReleased = errors.New("is a claim that is missing here, but its pool is here or may have ended with its last claim, so it may have been released here.\n" +
 		"Give --other-claims write, which keeps its places taken, and then release any such claims that have been refunded")
+	errBegunWithWrite = errors.New("the import was begun with --other-claims write, so its pools may lack claims that have never been here.\n" +
+		"Finish it with write, and then release any that have been refunded")
 	errNoPoolToKeep = errors.New("is another show's claim on a pool that is absent here, so skipping it would free its places.\n" +
 		"Give --other-claims write, and then release any that have been refunded. Or, if they are free and POOL.SET had made the pool, first make it so here")
 )

@@ -156,6 +156,8 @@ func (c *Command) carryOut(checkKeys func() error, work func(done []int) error) 
 		return DoneBefore, nil
 	case isSame && isWhole(held, c.generation):
 		return AwaitedReplayBefore, nil
+	case isSame && held.Stage != kv.ClosingPrefix && c.Others == SkipOthers && !c.wasHere() && writesOthers(all, c.Job):
+		err = Refusal{errBegunWithWrite}
 	case held != nil && !isOver(held) && (isSame || held.Stage != kv.ClosingPrefix):
 		err = obstacle(all[Home], c.Job)
 	default:
@@ -196,6 +198,14 @@ func (c *Command) carryOut(checkKeys func() error, work func(done []int) error) 
 		return AwaitsReplay, err
 	}
 	return Done, c.end(kv.Finished)
+}
+
+// writesOthers reports whether any run of a job was told to write other shows' claims.
+func writesOthers(all []kv.Closures, job kv.Job) bool {
+	return slices.ContainsFunc(all, func(cs kv.Closures) bool {
+		held := closureOf(cs, job.Prefix)
+		return held != nil && held.Is(job) && held.WritesOthers
+	})
 }
 
 // isWhole reports whether a job only waits to be opened, and no data has been lost since it wrote its keys.
@@ -390,7 +400,7 @@ func (c *Command) pages(verb Verb, ensemble int, visit func(Answer)) error {
 
 // order gives one in this run's name.
 func (c *Command) order(o Order) (Answer, error) {
-	o.Job, o.Run = c.Job, c.run
+	o.Job, o.Run, o.Others = c.Job, c.run, c.Others
 	a, err := c.do(o)
 	if err == nil && a.Outdated {
 		err = ErrTakenOver

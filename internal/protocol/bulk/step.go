@@ -263,10 +263,11 @@ func (s *Step) take(held *kv.Closure, run uint64) {
 		held = &s.List[len(s.List)-1]
 	}
 	if !held.Is(o.Job) {
-		held.Done, held.TimersFrom, held.Written = 0, 0, nil
+		held.Done, held.TimersFrom, held.Written, held.WritesOthers = 0, 0, nil, false
 	} else if held.By == 0 && o.File != 0 {
 		held.Done = 0 // The keys that release 0.5 has written may lack their guards.
 	}
+	held.WritesOthers = held.WritesOthers || o.Others == WriteOthers
 	held.Job, held.Run, held.By, held.Stage = o.Job, run, o.By, min(held.Stage, kv.ChangingKeys)
 }
 

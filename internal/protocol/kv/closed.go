@@ -84,6 +84,8 @@ type Closure struct {
 	By uint64 `json:",string"`
 	// Generation is the cluster's when the stage was last set. A loss of data since then may have undone it.
 	Generation uint32
+	// WritesOthers is set once a run has been told to write other shows' claims.
+	WritesOthers bool `json:",omitzero"`
 	// Pools has, in order, those outside the prefix that the import has made here. They are closed with it.
 	Pools [][]byte `json:"-"`
 	// Written has the ensemble's slots that have had all of an export's keys. A replay may have changed those since, so no later run
@@ -116,7 +118,7 @@ func ReadClosures(e table.Entry) (cs Closures) {
 		c := Closure{Job: Job{Prefix: slices.Clone(r.Bytes()), File: r.Fixed()}, Run: r.Uint(), Stage: Stage(r.Uint()), Done: int(r.Uint()), TimersFrom: elapsed.Time(r.Int())}
 		list := &cs.List
 		if e.Form() == table.JobsForm {
-			c.IsExport, c.By, c.Generation = r.Bool(), r.Uint(), uint32(r.Uint())
+			c.IsExport, c.WritesOthers, c.By, c.Generation = r.Bool(), r.Bool(), r.Uint(), uint32(r.Uint())
 			for pools := codec.NewReader(r.Bytes()); pools.More(); {
 				c.Pools = append(c.Pools, slices.Clone(pools.Bytes()))
 			}
@@ -147,7 +149,7 @@ func (cs Closures) Entry(version table.Seq) table.Entry {
 			for _, pool := range c.Pools {
 				pools = codec.AppendBytes(pools, pool)
 			}
-			b = codec.AppendUint(codec.AppendUint(codec.AppendBool(b, c.IsExport), c.By), c.Generation)
+			b = codec.AppendUint(codec.AppendUint(codec.AppendBool(codec.AppendBool(b, c.IsExport), c.WritesOthers), c.By), c.Generation)
 			b = codec.AppendUint(codec.AppendBytes(b, pools), len(c.Written))
 			for _, run := range c.Written {
 				b = codec.AppendUint(codec.AppendUint(b, run[0]), run[1])

@@ -80,7 +80,7 @@ func (s *span) start() {
 	cluster, deadline := c.account.client.Load(), c.gateway.answerBy(s.answered)
 	s.call.Timeout = deadline.Sub(s.started)
 	switch {
-	case f.Writes && c.mayWrite(f, 0, s.started) == errHungUp:
+	case s.request.Waited > senderTrust && s.hindrance() == errHungUp: // That only saves work, so it is not asked of one that has just been read.
 		s.fail(errHungUp)
 	case s.call.Timeout <= 0 && cluster == nil:
 		s.fail(notApplied(c.account.lastTrouble()))

@@ -168,6 +168,11 @@ func (w *world) unhealedNodes(mayBeAside func(*node) bool) string {
 func (w *world) unhealedEnsemble(id quorum.EnsembleID) string {
 	rec, leader := w.latest.Ensemble(id), w.leader(id)
 	active := func(n *node) bool { return w.latest.Node(n.id) != nil && w.latest.Node(n.id).State == meta.Active }
+	// No replacement may give its zone a majority.
+	couldJoin := func(n *node) bool {
+		neighbours := w.count(rec.View.Old, func(o *node) bool { return active(o) && o.zone() == n.zone() })
+		return active(n) && !rec.View.Has(n.id) && (w.zones < 3 || neighbours != len(rec.View.Old)/2)
+	}
 	switch {
 	case rec == nil:
 		return "was never founded"
@@ -175,7 +180,7 @@ func (w *world) unhealedEnsemble(id quorum.EnsembleID) string {
 		return "is not served"
 	case rec.View.Changing() || len(rec.Target) > 0:
 		return viewPending
-	case w.count(rec.View.Old, active) < len(rec.View.Old) && w.count(rec.View.Old, active) < len(w.nodesWhere(active)):
+	case w.count(rec.View.Old, active) < len(rec.View.Old) && len(w.nodesWhere(couldJoin)) > 0:
 		return "keeps a peer that should have been replaced"
 	case rec.Leader != leader.peer(id).Committed().Epoch:
 		return "has a leader that the root does not know of"

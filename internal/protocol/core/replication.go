@@ -10,6 +10,9 @@ import (
 // lookahead is about how many loads a processor can wait for at once.
 const lookahead = 16
 
+// packetHeaderBytes is what Ethernet, IP and TCP add to a payload. That is much beside one small write.
+const packetHeaderBytes = 66
+
 // IsForLanes reports whether a payload starts with a write or an acknowledgement. Those go to a Sorter, and any other message to the Core.
 func IsForLanes(payload []byte) bool {
 	return len(payload) > 0 && (payload[0] == tagWrite || payload[0] == tagAck || payload[0] == tagReceipt)
@@ -66,10 +69,11 @@ func NewSorter(c *Core) *Sorter {
 // Sort fills the parcels with one turn's worth of a payload, and returns the rest. It stops at the first
 // message that is malformed, or is not for the lanes. The parcels must be delivered in any case, and then cleared.
 func (s *Sorter) Sort(from quorum.NodeID, payload []byte) (rest []byte, err error) {
-	r := codec.NewReader(payload)
+	r, headers := codec.NewReader(payload), packetHeaderBytes
 	for r.Require(from != s.self); len(payload)-r.Len() < turnBytes; {
 		if r.Skip(tagWrite) {
-			s.readWrite(&r)
+			s.readWrite(&r, headers)
+			headers = 0
 		} else if !IsForLanes(payload[len(payload)-r.Len():]) {
 			break
 		} else if a := readAck(&r); r.Err() == nil {
@@ -81,8 +85,8 @@ func (s *Sorter) Sort(from quorum.NodeID, payload []byte) (rest []byte, err erro
 }
 
 // readWrite decodes in place, since copying a message that has just been decoded takes as long again.
-func (s *Sorter) readWrite(r *codec.Reader) {
-	ahead, before := *r, r.Len()
+func (s *Sorter) readWrite(r *codec.Reader, headers int) {
+	ahead, before := *r, headers+r.Len()
 	p := &s.Parcels[LaneIndex(meta.ReadEnsembleID(&ahead), len(s.Parcels))]
 	writes := append(p.writes, ensemble.WriteMessage{})
 	m := &writes[len(p.writes)]

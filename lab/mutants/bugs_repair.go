@@ -15,7 +15,7 @@ var repairBugs = []mutant{
 	{"fork-shares-pages", "a change to a draft shows in the keys that it was forked from",
 		[]edit{{"protocol/table", "t.directory.share(), t.directory.pages()", "slices.Clone(t.directory.pages()), t.directory.pages()"}}},
 	{"no-writes-during-repair", "a peer that is being repaired is sent no writes, and never catches up",
-		[]edit{{"protocol/ensemble", "wantsWrites := f.streaming || f.pulling", "wantsWrites := f.streaming"}}},
+		[]edit{{"protocol/ensemble", "env.pullers = append(env.pullers, f.id)", ""}}},
 	{"repair-by-versions-for-ever", "a repair never goes on to digests, though its peer has other writes under the same versions",
 		[]edit{{"protocol/repair", "if passIsOver || keys <= r.limits.Keys/4 {", "if keys <= r.limits.Keys/4 {"}}},
 	{"repair-in-one-step", "a source sends whatever is asked for in one message",

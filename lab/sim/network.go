@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
 	"github.com/brightgate/tutti/internal/protocol/meta"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // maxNodes bounds how many nodes there may ever be in one run.
@@ -49,6 +50,7 @@ type network struct {
 	// unplugged discards whatever is sent, unchecked.
 	unplugged bool
 	tickets   tickets
+	packing   table.Packing
 }
 
 // Send implements core.Net.
@@ -172,12 +174,26 @@ func (w *world) receive(p *packet) {
 	if w.trace != nil && w.peek(p.payload) != nil {
 		w.say(p.to, "<- %v %v", p.from, &w.message)
 	}
+	w.checkPacked(p)
 	if err := p.to.receive(p.from.id, p.payload); err != nil {
 		w.fail("%v cannot read what %v sent: %v", p.to, p.from, err)
 	}
 	// The payload was only lent: anything that still points into it is now wrong.
 	clear(p.payload)
 	w.spare = append(w.spare, p)
+}
+
+// checkPacked finds the mistakes that would only cost a repair, since a follower takes a write that it cannot unpack for a lost one.
+func (w *world) checkPacked(p *packet) {
+	m, isWrite := core.PeekWrite(p.payload)
+	if !isWrite || !m.Write.IsPacked() {
+		return
+	}
+	w.require(p.version >= compat.V4, "%v packs a write at cluster version %d", p.from, p.version)
+	if peer := p.to.peer(m.Ensemble); peer != nil && peer.Mark == (ensemble.Mark{Epoch: m.Epoch, Seq: m.Seq - 1}) {
+		w.reach("write unpacked")
+		w.require(w.packing.Unpack(&peer.Keys, &m.Write, m.Seq), "%v is in step, and cannot unpack write %d", p.to, m.Seq)
+	}
 }
 
 func (w *world) drop(matches func(*packet, *ensemble.Message) bool) *cut {

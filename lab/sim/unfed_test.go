@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/ensemble"
+	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/repair"
 )
 
@@ -36,5 +38,21 @@ func TestALeaderStaysIfNobodysWritesReachAMemberUnderRepair(t *testing.T) {
 	rebootUnfed(t, 5, func(s *story, _ *node) {
 		leader := s.leader(0)
 		s.require(!s.writeSmall(time.Minute, func() bool { return !leader.serves(0) }), "the lead has moved for the member's own fault")
+	})
+}
+
+func TestAMemberUnderRepairGetsABusyPoolsWritesWhole(t *testing.T) {
+	t.Parallel()
+	p := fleetOf(6, 1, 2)
+	p.repairLimits = repair.Limits{Keys: 4, Bytes: 96}
+	onStageWith(t, p, 5, func(s *story, cast []*node) {
+		s.exchange("POOL.SET {b}pool 1000000")
+		s.rebootBehind(cast, bulk{first: 1 << 28, count: 100}, func() {})
+		for i, began := 0, s.now; !cast[1].peer(0).Proven(); i++ {
+			s.require(s.now-began < 3*time.Second, "the member never draws level")
+			s.utter(kv.Pass{}, wordsOf(fmt.Sprintf("POOL.TAKE {b}pool {b}%d 1", i)))
+			s.pass(ms / 20)
+		}
+		s.require(s.result.Reached["write unpacked"] > 0, "the story needs packed writes")
 	})
 }

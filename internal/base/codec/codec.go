@@ -127,7 +127,7 @@ func (r *Reader) Int() int64 {
 
 // Fixed reads what AppendFixed wrote.
 func (r *Reader) Fixed() uint64 {
-	if b := r.take(8); b != nil {
+	if b := r.Take(8); b != nil {
 		return binary.LittleEndian.Uint64(b)
 	}
 	return 0
@@ -135,7 +135,7 @@ func (r *Reader) Fixed() uint64 {
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if b := r.take(1); b != nil {
+	if b := r.Take(1); b != nil {
 		return b[0]
 	}
 	return 0
@@ -160,16 +160,17 @@ func (r *Reader) Bytes() []byte {
 		r.rest = b[end:]
 		return b[1:end:end]
 	}
-	return r.take(r.Count(1))
+	return r.Take(r.Count(1))
 }
 
 // Rest reads all that is left. The result aliases the input.
-func (r *Reader) Rest() []byte { return r.take(len(r.rest)) }
+func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
 
 // Text is Bytes, copied into a string.
 func (r *Reader) Text() string { return string(r.Bytes()) }
 
-func (r *Reader) take(n int) []byte {
+// Take reads so many bytes. The result aliases the input.
+func (r *Reader) Take(n int) []byte {
 	if r.Require(n <= len(r.rest)); r.bad {
 		return nil
 	}

@@ -23,11 +23,16 @@ func (e *peerEffects) Answer(to quorum.NodeID, m *ensemble.Message) {
 	e.lane().answer(to, e.buf)
 }
 
-func (e *peerEffects) Replicate(to quorum.List, m *ensemble.WriteMessage, needed int) {
-	m.Ticket = e.tally.issue(m, len(to)+1, needed)
-	e.buf = m.Append(e.start(tagWrite))
-	for _, id := range to {
-		e.lane().send(id, e.buf)
+func (e *peerEffects) Replicate(inStep, pulling quorum.List, m *ensemble.WriteMessage, needed int) {
+	m.Ticket = e.tally.issue(m, len(inStep)+len(pulling)+1, needed)
+	for _, to := range [...]quorum.List{inStep, pulling} {
+		if len(to) > 0 {
+			e.buf = m.Append(e.start(tagWrite))
+		}
+		for _, id := range to {
+			e.lane().send(id, e.buf)
+		}
+		m.Write.DropPacked()
 	}
 }
 

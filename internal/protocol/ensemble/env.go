@@ -30,9 +30,9 @@ type Effects interface {
 	Send(to quorum.NodeID, m *Message)
 	// Answer sends a message once everything saved so far is on disk.
 	Answer(to quorum.NodeID, m *Message)
-	// Replicate is Send for a write, to other nodes, and gives it a Ticket. Until the needed number of
-	// peers have signed for it, and again once it is committed, their acknowledgements may be held up a little.
-	Replicate(to quorum.List, m *WriteMessage, needed int)
+	// Replicate is Send for a write, to other nodes, and gives it a Ticket. Those that are pulling get it whole. Until the needed
+	// number of peers have signed for it, and again once it is committed, their acknowledgements may be held up a little.
+	Replicate(inStep, pulling quorum.List, m *WriteMessage, needed int)
 	// Acknowledge is Answer for an acknowledgement, which goes to the node of its epoch.
 	Acknowledge(m *AckMessage)
 	// SignFor is Acknowledge for a write, by a peer that is proven and has the write's view.
@@ -247,9 +247,10 @@ func (load *Load) finished(w *waiter) {
 type scratch struct {
 	txn   kv.Txn
 	write WriteMessage
-	// recipients is those of write.
-	recipients quorum.List
-	standers   [len(meta.Order{})]succession.Member
+	// recipients is those of write that are in step, and pullers the others.
+	recipients, pullers quorum.List
+	packing             table.Packing
+	standers            [len(meta.Order{})]succession.Member
 	// tracing is set while write is that of a request with a Trace.
 	tracing   bool
 	recording recorder.Scratch

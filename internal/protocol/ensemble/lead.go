@@ -3,6 +3,7 @@ package ensemble
 import (
 	"github.com/brightgate/tutti/internal/base/invariant"
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/lease"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -284,19 +285,25 @@ func (l *leadership) replicate(changes []table.Entry) {
 	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, bytes)
 	l.remember(m.Seq, bytes, changes)
 	p.draftAlong(changes...)
+	if env.Gate.InUse() >= compat.V4 {
+		env.packing.Pack(&p.Keys, &m.Write, changes, m.Seq)
+	}
 	m.Write.Make(&p.Keys, changes)
 	m.save(p, p.Clock)
 	if watched.Keys != nil {
 		l.feed.After(&watched, l.expiry.horizon, env.Now)
 	}
-	env.recipients = env.recipients[:0]
+	env.recipients, env.pullers = env.recipients[:0], env.pullers[:0]
 	for i := range l.followers {
 		f := &l.followers[i]
 		if f.acked.seq == m.Seq-1 && f.streaming {
 			f.askedAt = env.Now
 		}
-		wantsWrites := f.streaming || f.pulling
-		if wantsWrites && f.id != env.Self {
+		switch {
+		case f.id == env.Self:
+		case f.pulling:
+			env.pullers = append(env.pullers, f.id)
+		case f.streaming:
 			env.recipients = append(env.recipients, f.id)
 		}
 	}
@@ -304,7 +311,7 @@ func (l *leadership) replicate(changes []table.Entry) {
 	if env.tracing {
 		needed, env.tracing = 1, false // A trace has the time of the leader's own sync.
 	}
-	env.Replicate(env.recipients, m, needed)
+	env.Replicate(env.recipients, env.pullers, m, needed)
 	m.acknowledge(p)
 	m.Write.Clear()
 	p.writes++

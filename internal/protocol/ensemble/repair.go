@@ -207,7 +207,8 @@ func (c *copier) takeReply(reply *repair.Reply) {
 // copied stays current. It acknowledges nothing.
 func (c *copier) draftWrite(m *WriteMessage) {
 	c.repair.unfed = 0
-	if m.Seq <= c.repair.seq {
+	// The leader packs no more of them once it has had a pull.
+	if m.Seq <= c.repair.seq || m.Write.IsPacked() {
 		return
 	}
 	changes, originals := m.Write.Changes(), 0

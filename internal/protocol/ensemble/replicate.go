@@ -121,12 +121,14 @@ func (m *WriteMessage) reply(p *Peer, answer *Message) {
 }
 
 func (p *Peer) onWrite(m *WriteMessage) {
+	next, packed := p.Mark == Mark{m.Epoch, m.Seq - 1}, m.Write.IsPacked()
+	// A damaged write counts as lost. Applied, it would give this peer the leader's mark without its keys.
+	damaged := next && packed && !p.env.packing.Unpack(&p.Keys, &m.Write, m.Seq)
 	sitsOut := p.sitsOutWrite(m)
 	if sitsOut {
 		p.suspendRepair(m.Epoch)
 	}
-	// A damaged write counts as lost. Applied, it would give this peer the leader's mark without its keys.
-	damaged := !sitsOut && p.Mark == Mark{m.Epoch, m.Seq - 1} && !p.Keys.Agrees(&m.Write)
+	damaged = damaged || !sitsOut && next && !packed && !p.Keys.Agrees(&m.Write)
 	if sitsOut || damaged || p.Mark.Epoch != m.Epoch || p.sealer.epoch != m.Epoch || m.Seq > p.Mark.Seq+1 {
 		if p.repairsFrom(m.Epoch) {
 			p.draftWrite(m)

@@ -16,11 +16,16 @@ type Write struct {
 	// notes, unless empty, is what a follower checks the records by. It has the digest of the leader's table before the write, and then
 	// for each record its key's tag and how much it changed that digest. No disk has them, so a start checks the sum.
 	notes []byte
+	// packed, unless empty, is the form that pack.go describes. Digest is that of the leader's table afterwards.
+	packed []byte
+	digest Digest
 }
 
 const (
 	digestBytes = 8
 	noteBytes   = tagBits/8 + digestBytes
+	// packedTag stands in place of the length of the notes, which is never zero.
+	packedTag = 0
 )
 
 // Make applies some changes, each to a different key, and has w hold them in the memory that it had.
@@ -39,9 +44,13 @@ func (w *Write) Make(t *Table, changes []Entry) {
 		} else {
 			t.put(records[at:], hash, false)
 		}
-		notes = codec.AppendFixed(binary.LittleEndian.AppendUint32(notes, uint32(tagOf(hash))), t.digest-before)
+		notes = appendNote(notes, hash, t.digest-before)
 	}
-	w.records, w.notes = records, notes
+	w.records, w.notes, w.digest = records, notes, t.digest
+}
+
+func appendNote(notes []byte, hash uint64, difference Digest) []byte {
+	return codec.AppendFixed(binary.LittleEndian.AppendUint32(notes, uint32(tagOf(hash))), difference)
 }
 
 func (w *Write) note(i int) (tag, Digest) {
@@ -49,24 +58,35 @@ func (w *Write) note(i int) (tag, Digest) {
 	return tag(binary.LittleEndian.Uint32(note)), Digest(binary.LittleEndian.Uint64(note[tagBits/8:]))
 }
 
-// Clear lets go of the memory of an unusually large write.
+// Clear follows the use of a write that has been made. It lets go of the memory of an unusually large one.
 func (w *Write) Clear() {
 	const worthKeeping = 1 << 20
-	if cap(w.records) > worthKeeping {
+	if w.DropPacked(); cap(w.records) > worthKeeping {
 		*w = Write{}
 	}
 }
+
+// DropPacked leaves a write that has been made only its whole form.
+func (w *Write) DropPacked() { w.packed = w.packed[:0] }
 
 // Records returns what ReadRecords takes.
 func (w *Write) Records() []byte { return w.records }
 
 // Append encodes a write that has been made.
 func (w *Write) Append(b []byte) []byte {
+	if w.IsPacked() {
+		return codec.AppendBytes(codec.AppendFixed(append(b, packedTag), w.digest), w.packed)
+	}
 	return codec.AppendBytes(codec.AppendBytes(b, w.notes), w.records)
 }
 
 // Read decodes what Append wrote. The write then points into the input.
 func (w *Write) Read(r *codec.Reader) {
+	if r.Skip(packedTag) {
+		*w = Write{digest: Digest(r.Fixed()), packed: r.Bytes()}
+		r.Require(w.IsPacked())
+		return
+	}
 	notes := r.Bytes()
 	count := w.ReadRecords(r, r.Bytes())
 	if r.Require(len(notes) == digestBytes+count*noteBytes); r.Err() == nil {
@@ -76,7 +96,7 @@ func (w *Write) Read(r *codec.Reader) {
 
 // ReadRecords makes w point to some records that have just been read from r, unless they are malformed. It returns their number.
 func (w *Write) ReadRecords(r *codec.Reader, records []byte) (count int) {
-	w.records, w.notes = nil, nil
+	w.records, w.notes, w.packed = nil, nil, nil
 	for at := 0; at < len(records); count++ {
 		size := record(records[at:]).checkedSize()
 		if r.Require(size > 0); size == 0 {

@@ -56,3 +56,14 @@ func TestAMemberUnderRepairGetsABusyPoolsWritesWhole(t *testing.T) {
 		s.require(s.result.Reached["write unpacked"] > 0, "the story needs packed writes")
 	})
 }
+
+func TestNoWriteIsPackedBeforeAnUpgradeIsFinalized(t *testing.T) {
+	t.Parallel()
+	onStageWith(t, upgrading(calm(4, 1)), 3, func(s *story, _ []*node) {
+		for i := range 3 {
+			s.utter(kv.Pass{}, wordsOf(fmt.Sprintf("POOL.SET {b}pool %d", i)))
+		}
+		s.pass(10 * ms)
+		s.require(s.result.Reached["write unpacked"] == 0, "a write was packed")
+	})
+}

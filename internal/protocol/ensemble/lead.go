@@ -285,7 +285,8 @@ func (l *leadership) replicate(changes []table.Entry) {
 	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, bytes)
 	l.remember(m.Seq, bytes, changes)
 	p.draftAlong(changes...)
-	if env.Gate.InUse() >= compat.V4 {
+	// Packing costs processor time, and only a busy ensemble can fill its leader's link.
+	if l.committed < p.Mark.Seq && env.Gate.InUse() >= compat.V4 {
 		env.packing.Pack(&p.Keys, &m.Write, changes, m.Seq)
 	}
 	m.Write.Make(&p.Keys, changes)

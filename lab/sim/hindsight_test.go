@@ -13,8 +13,9 @@ import (
 )
 
 // onPatientStage leaves marks alone for five seconds.
-func onPatientStage(t *testing.T, play func(*story)) {
-	p := calm(3, 1)
+func onPatientStage(t *testing.T, play func(*story)) { onPatientStageWith(t, calm(3, 1), play) }
+
+func onPatientStageWith(t *testing.T, p params, play func(*story)) {
 	p.lease = 5 * time.Second
 	onStageWith(t, p, 2, func(s *story, cast []*node) {
 		s.order(root.Prefer(cast[0].name, 0)) // However busy the script makes it, the leader stays.
@@ -33,12 +34,12 @@ func TestNoChainOfNewPoolsOrEndingTimersHoldsAWatcherBack(t *testing.T) {
 		"checks":           {"CAS.SET {b}seat# 0 x {b}other# 0 x PX 30", "IFEQ {b}seat# x"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onPatientStage(t, func(s *story) {
+			play := func(s *story, lag int) {
 				w := s.watchRow()
 				finishLast := func(int) {}
 				for i := range 8 {
 					w.history()
-					s.require(i < 2 || w.keys[fmt.Sprint(i-2)], "write %d is withheld for later marks", i-2)
+					s.require(i < lag || w.keys[fmt.Sprint(i-lag)], "write %d is withheld for later marks", i-lag)
 					numbered := strings.NewReplacer("#", fmt.Sprint(i)).Replace
 					s.exchange(numbered(each.before))
 					_, finish := s.coordinate(numbered("CAS.DO d# SET {a}# x "+each.request), upToTheDecision)
@@ -48,7 +49,9 @@ func TestNoChainOfNewPoolsOrEndingTimersHoldsAWatcherBack(t *testing.T) {
 					s.pass(150 * ms)
 				}
 				finishLast(9 * stepsInAll)
-			})
+			}
+			onPatientStageWith(t, positioned(calm(3, 1)), func(s *story) { play(s, 2) })
+			onPatientStage(t, func(s *story) { play(s, 3) }) // The first request has no position, and so is joined with the second.
 		})
 	}
 }
@@ -56,7 +59,7 @@ func TestNoChainOfNewPoolsOrEndingTimersHoldsAWatcherBack(t *testing.T) {
 func TestAWatcherSeesAKeyThatBeginsAndEndsUnderItsMark(t *testing.T) {
 	t.Parallel()
 	for decisions, want := range []string{"[][2][2 3]", "[][1 pool][1 2 pool][2][2 3]"} {
-		onPatientStage(t, func(s *story) {
+		onPatientStageWith(t, positioned(calm(3, 1)), func(s *story) {
 			w := s.watchRow()
 			w.history()
 			_, goOn := s.coordinate("CAS.DO d TAKE {b}pool {b}1 1 OF 6 PX 100 DEL a", upToTheDecision)
@@ -73,7 +76,7 @@ func TestAWatcherSeesAKeyThatBeginsAndEndsUnderItsMark(t *testing.T) {
 
 func TestASecondWatchersSnapshotLacksAPoolThatTheFirstHasSeenEnd(t *testing.T) {
 	t.Parallel()
-	onPatientStage(t, func(s *story) {
+	onPatientStageWith(t, positioned(calm(3, 1)), func(s *story) {
 		s.exchange("CAS.DO {b}request TAKE {b}p {b}p0 1 OF 6")
 		s.exchange("SET a ann")
 		first := s.watchPools()
@@ -93,7 +96,7 @@ func TestASecondWatchersSnapshotLacksAPoolThatTheFirstHasSeenEnd(t *testing.T) {
 // An earlier request holds everything up. The pool's first claim ends under its mark, and a second take keeps it in the table.
 func TestASecondWatchersSnapshotLacksAPoolThatTheFirstIsNeverSent(t *testing.T) {
 	t.Parallel()
-	onPatientStage(t, func(s *story) {
+	patientlyAtBothVersions(t, func(s *story) {
 		s.watchPools().history()
 		s.coordinate("MSET {b}x x a x", upToTheDecision)
 		_, finish := s.coordinateWith(counted, "CAS.DO d TAKE {b}p {b}p0 1 OF 6 PX 10", stepsToPrepare)
@@ -153,7 +156,7 @@ func (s *story) watchPools() *rowWatcher {
 func TestAWatcherGetsEachTakeWithThePoolsVersionThatReadsGive(t *testing.T) {
 	t.Parallel()
 	for settlesFirst := range 2 {
-		onPatientStage(t, func(s *story) {
+		onPatientStageWith(t, positioned(calm(3, 1)), func(s *story) {
 			s.exchange("POOL.SET {b}p 6")
 			s.exchange("POOL.TAKE {b}p {b}p2 1")
 			w, version := s.watchPools(), uint64(0)
@@ -180,7 +183,7 @@ func TestAWatcherGetsEachTakeWithThePoolsVersionThatReadsGive(t *testing.T) {
 
 func TestAWatchedPoolComesAndGoesWithItsClaims(t *testing.T) {
 	t.Parallel()
-	onPatientStage(t, func(s *story) {
+	patientlyAtBothVersions(t, func(s *story) {
 		var watchers []*rowWatcher
 		var open []func(int)
 		for i := range 3 {

@@ -15,6 +15,20 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
+// positioned has every watched part read a position, as before cluster version 4. From then on, a story would need a second
+// request to overlap each one that it is about.
+func positioned(p params) params { return upgrading(p) }
+
+func atBothVersions(t *testing.T, play func(*story, []*node)) {
+	onStageWith(t, positioned(calm(4, 1)), 3, play)
+	onStage(t, 3, 3, play)
+}
+
+func patientlyAtBothVersions(t *testing.T, play func(*story)) {
+	onPatientStageWith(t, positioned(calm(3, 1)), play)
+	onPatientStage(t, play)
+}
+
 // overlapRequests sends requests across slots for a second, each marking its keys before the last has been decided. They
 // share no key, so it is an error if one is not let mark its own.
 func (s *story) overlapRequests(tag string) (failure error) {
@@ -61,17 +75,20 @@ func (s *story) beginRowWrite(turn int, positioning positioning) *rowWrite {
 	}
 	w.first, w.last, w.ended = never, never, never
 	c, goOn := s.coordinateWith(positioning, fmt.Sprintf("MSET {a}%s x {b}%[1]s x", w.name), 0)
-	steps := 0
+	steps, extra := 0, 1
+	if positioning == uncounted {
+		extra = 0
+	}
 	w.step = func(turn int) {
 		goOn(1)
 		switch steps++; steps {
 		case stepsToPrepare:
 			w.first = turn
-		case stepsToDecide + 1:
+		case stepsToDecide + extra:
 			result, _, known := c.Outcome()
 			s.require(known && result.Applied(), "request %s is not decided in its turn", w.name)
 			w.last, w.version = turn, result.Versions[1]
-		case stepsInAll:
+		case stepsInAll - 1 + extra:
 			w.ended = turn
 			goOn(1)
 		}
@@ -82,7 +99,7 @@ func (s *story) beginRowWrite(turn int, positioning positioning) *rowWrite {
 // interleaveRowWrites takes steps of overlapping writes in a random order, and checks every copy that a watcher has. New ones keep coming.
 func (s *story) interleaveRowWrites(positionings ...positioning) {
 	const turns, atOnce = 200, 4
-	bounded := !slices.Contains(positionings, leftOut)
+	bounded, joins := !slices.Contains(positionings, leftOut), slices.Contains(positionings, uncounted)
 	watchers, cameAt := []*rowWatcher{s.watchRow()}, []int{0}
 	watchers[0].history()
 	var all, open []*rowWrite
@@ -97,9 +114,17 @@ func (s *story) interleaveRowWrites(positionings ...positioning) {
 		if turn%23 == 0 {
 			watchers, cameAt = append(watchers, s.watchRow()), append(cameAt, turn)
 		}
-		isDue := func(turn int) bool { return len(open) == 0 || bounded && open[0].began > turn }
+		isDue := func(turn int) bool {
+			last := turn
+			for _, w := range all {
+				if joins && w.began <= turn {
+					last = max(last, w.ended) // It may have had no position.
+				}
+			}
+			return len(open) == 0 || bounded && open[0].began > last
+		}
 		for i, watcher := range watchers {
-			watcher.check = func(f frame.Frame) { s.checkRowCopy(watcher, f, all, bounded) }
+			watcher.check = func(f frame.Frame) { s.checkRowCopy(watcher, f, all, bounded && !joins) }
 			s.require(watcher.history() != "" || !isDue(cameAt[i]), "a snapshot waits for marks that are later than its watch")
 			for _, w := range all {
 				s.require(watcher.keys[w.name] || w.last == never || !isDue(max(w.last, cameAt[i])), "write %s is withheld for later marks", w.name)
@@ -122,17 +147,77 @@ func (s *story) checkRowCopy(watcher *rowWatcher, f frame.Frame, writes []*rowWr
 
 func TestAWatchedWriteWaitsOnlyForTheMarksThatCameBeforeIt(t *testing.T) {
 	t.Parallel()
-	onStage(t, 3, 3, func(s *story, _ []*node) { s.interleaveRowWrites(counted) })
+	onStageWith(t, positioned(calm(4, 1)), 3, func(s *story, _ []*node) { s.interleaveRowWrites(counted) })
+}
+
+func TestAWatchedWriteWaitsForTwoRoundsOfMarksAtMostIfLoneRequestsHaveNoPosition(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) { s.interleaveRowWrites(uncounted) })
+}
+
+func TestAPartReadsAPositionOnlyIfASubscriberWaitsForAnotherRequest(t *testing.T) {
+	t.Parallel()
+	for other, want := range map[string]bool{"MSET a x c x": false, "CAS.DO r{b} SET a x": false, "MSET a x {b}2 x": true, "CAS.DO {b}request SET a x": true} {
+		onStage(t, 3, 3, func(s *story, _ []*node) {
+			s.watchRow().history()
+			_, finish := s.coordinate(other, upToTheDecision)
+			c, read := s.newCoordinator("CAS.DO d SET {b}1 x"), false
+			for steps := c.Start(); len(steps) > 0; steps = append(steps[1:], c.Handle(steps[0], s.answer(steps[0]), 0)...) {
+				read = read || isStep(steps[0], basket.PositionCommand)
+			}
+			s.require(read == want, "beside %s, a request reads a position: %v", other, read)
+			finish(stepsInAll)
+		})
+	}
+}
+
+func TestAWatcherKeepsUpWithRequestsAndRefusalsThatOverlapInTurn(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		s.exchange("SET a bob")
+		w, finishLast := s.watchRow(), func(int) {}
+		for i := range 12 {
+			line := fmt.Sprintf("MSET {a}%d x {b}%[1]d x", i)
+			if i%2 == 1 {
+				line = fmt.Sprintf("CAS.DO {b}%d IFVER a 0 SET a ann", i)
+			}
+			_, finish := s.coordinate(line, upToTheDecision)
+			finishLast(9 * stepsInAll)
+			finishLast = finish
+			w.history()
+			s.require(i < 4 || w.keys[fmt.Sprint(i-4)], "request %d is withheld for later ones", i-4)
+		}
+		finishLast(9 * stepsInAll)
+	})
+}
+
+func TestAWatcherIsToldOfALoneHoldThatHasEndedUnderItsMark(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		w := s.watchRow()
+		w.history()
+		_, finish := s.coordinate("CAS.DO d SET a x SET {b}1 ann PX 100", upToTheDecision)
+		finish(1)
+		s.pass(300 * ms)
+		finish(stepsInAll)
+		var values []string
+		w.check = func(f frame.Frame) {
+			for e := range itemsOf(f) {
+				values = append(values, string(e.Value))
+			}
+		}
+		s.require(w.history() == "[][]" && slices.Equal(values, []string{"ann", ""}), "the watcher has had %s, with the values %q", w.history(), values)
+	})
 }
 
 func TestAWatcherHasOnlyTrueCopiesAlthoughSomeRequestsHaveNoPosition(t *testing.T) {
 	t.Parallel()
-	onStage(t, 3, 3, func(s *story, _ []*node) { s.interleaveRowWrites(counted, counted, leftOut) })
+	atBothVersions(t, func(s *story, _ []*node) { s.interleaveRowWrites(counted, counted, leftOut) })
 }
 
 func TestAStuckRequestHoldsUpOnlyTheWatchersOfItsKeys(t *testing.T) {
 	t.Parallel()
-	onStage(t, 3, 3, func(s *story, _ []*node) {
+	onStageWith(t, positioned(calm(4, 1)), 3, func(s *story, _ []*node) {
 		row, early := s.watchRow(), s.watchRowFrom("free")
 		early.history()
 		_, finish := s.coordinate("MSET a x {b}stuck x", stepsToDecide)
@@ -162,7 +247,7 @@ func TestAWatcherGetsARequestTogetherWithItsSavedReply(t *testing.T) {
 func TestAWatcherSeesAHoldEndWholeBeforeOrAfterARequestsPosition(t *testing.T) {
 	t.Parallel()
 	for _, steps := range []int{stepsToPrepare, stepsToPrepare + 1} {
-		onStage(t, 3, 3, func(s *story, _ []*node) {
+		atBothVersions(t, func(s *story, _ []*node) {
 			s.exchange("CAS.SET {b}1 0 ann {b}2 0 ann PX 100")
 			w := s.watchRow()
 			w.history()
@@ -179,7 +264,7 @@ func TestAWatchedRequestIsAnsweredWithTheVersionsThatItsKeysGet(t *testing.T) {
 	t.Parallel()
 	for _, line := range []string{"MSET a x {b}1 x", "CAS.DO c SET a x SET {b}1 x"} {
 		for _, coordinatorDies := range []bool{false, true} {
-			onStage(t, 3, 3, func(s *story, _ []*node) {
+			onStageWith(t, positioned(calm(4, 1)), 3, func(s *story, _ []*node) {
 				w := s.watchRow()
 				w.history()
 				c := s.newCoordinator(line)
@@ -202,7 +287,7 @@ func TestAWatchedRequestIsAnsweredWithTheVersionsThatItsKeysGet(t *testing.T) {
 
 func TestNobodyFindsTheKeyOfARequestAbsentAfterItsPosition(t *testing.T) {
 	t.Parallel()
-	onStage(t, 3, 3, func(s *story, _ []*node) {
+	onStageWith(t, positioned(calm(4, 1)), 3, func(s *story, _ []*node) {
 		s.exchange("SET {b}1 ann")
 		w := s.watchRow()
 		w.history()

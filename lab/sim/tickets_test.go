@@ -277,7 +277,7 @@ func TestAWatcherGetsARefusalNoLaterThanWhatFollowsItsCause(t *testing.T) {
 // The request at the position has followed the release of the seat, although no write of the watched ensemble has.
 func TestAWatcherGetsARefusalNoLaterThanARequestWhosePositionFollowsItsTicket(t *testing.T) {
 	t.Parallel()
-	onStage(t, 3, 3, func(s *story, _ []*node) {
+	atBothVersions(t, func(s *story, _ []*node) {
 		s.exchange("SET a bob")
 		w := s.watchRow()
 		w.history()
@@ -326,7 +326,7 @@ func TestAWatcherKeepsUpWithRefusalsThatAlwaysOverlap(t *testing.T) {
 
 func TestAWatcherGetsARequestWholeAlthoughItsClaimHasEndedByItsPosition(t *testing.T) {
 	t.Parallel()
-	onPatientStage(t, func(s *story) {
+	onPatientStageWith(t, positioned(calm(3, 1)), func(s *story) {
 		s.exchange("POOL.SET {b}pool 9")
 		w := s.watchRow()
 		w.history()
@@ -465,7 +465,7 @@ func TestACommitGoesWithALaterWriteOrElseWithOneOfItsOwn(t *testing.T) {
 func TestOnlyAPartWhoseKeysOrPoolsAreWatchedReadsAPosition(t *testing.T) {
 	t.Parallel()
 	for clause, want := range map[string]bool{"SET c x": false, "SET {b}1 x": true, "TAKE {b}pool new{b} 1": true, "PERSIST old{b}": true} {
-		onStage(t, 3, 3, func(s *story, _ []*node) {
+		onStageWith(t, positioned(calm(4, 1)), 3, func(s *story, _ []*node) {
 			s.exchange("POOL.SET {b}pool 9")
 			s.exchange("POOL.TAKE {b}pool old{b} 1 PX 99999")
 			s.watchRow().history()

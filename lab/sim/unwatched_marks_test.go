@@ -20,7 +20,7 @@ func TestMarksOnKeysThatNobodyWatchesHoldUpNeitherWatchersNorRequests(t *testing
 func TestAWatcherOfAPoolGetsNoWriteWithoutAnEarlierTakeWhoseClaimItDoesNotWatch(t *testing.T) {
 	t.Parallel()
 	for positioning, want := range map[positioning]string{uncounted: "[][pool][1 pool]", leftOut: "[][1 pool]"} {
-		onStage(t, 3, 3, func(s *story, _ []*node) {
+		onStageWith(t, positioned(calm(4, 1)), 3, func(s *story, _ []*node) {
 			w := s.watchRow()
 			w.history()
 			c, finish := s.coordinateWith(positioning, "CAS.DO d TAKE {b}pool claim{b} 1 OF 9", upToTheDecision)

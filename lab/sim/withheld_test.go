@@ -26,6 +26,8 @@ type rowWatcher struct {
 	kinds  []frame.Kind
 	// progress is how long after its token the last mark has said that it was current.
 	progress time.Duration
+	// number is that of the last frame but for marks.
+	number uint64
 	// answered sums up what Drain has returned. Check, unless nil, follows each message.
 	answered int
 	check    func(frame.Frame)
@@ -48,6 +50,8 @@ func (w *rowWatcher) history() string {
 			f := frame.Read(&r)
 			if w.kinds = append(w.kinds, f.Kind); f.Kind == frame.Mark {
 				w.progress = f.SinceToken()
+			} else {
+				w.number = f.Number
 			}
 			hasKeys := false
 			for e := range itemsOf(f) {
@@ -73,7 +77,7 @@ func (w *rowWatcher) history() string {
 func TestAWatcherGetsNoWriteWithoutTheRequestThatWasAnsweredBeforeIt(t *testing.T) {
 	t.Parallel()
 	for positioning, want := range map[positioning]string{uncounted: "[][2]", leftOut: "[2]"} {
-		onStage(t, 3, 3, func(s *story, cast []*node) {
+		atBothVersions(t, func(s *story, cast []*node) {
 			s.exchange("SET {b}1 ann")
 			early := s.watchRow()
 			_, finishOlder := s.coordinate("MSET d x c x", stepsToDecide)
@@ -173,5 +177,21 @@ func TestProgressDoesNotPassAWriteWhoseOutcomeIsUnknown(t *testing.T) {
 		s.require(w.progress > 0 && w.progress < 10*ms, "progress is %v after the token, and the write was sent after 1ms", w.progress)
 		s.mend(held)
 		s.await("the write applies", func() bool { return w.history() == "[][1]" })
+	})
+}
+
+func TestAWatchersPositionPassesTheWritesOfKeysThatItDoesNotFollow(t *testing.T) {
+	t.Parallel()
+	onStage(t, 3, 3, func(s *story, _ []*node) {
+		w, n := s.watchRow(), s.leader(0)
+		w.SetToken(1, n.clock.Now())
+		for range 3 {
+			w.history()
+			s.exchange("SET other{b} x")
+		}
+		w.AskPositions()
+		n.hub.Mark(n.clock.Now(), n.core.Current)
+		w.history()
+		s.require(w.number == uint64(n.peer(0).Mark.Seq), "the watcher is at write %d of %d", w.number, n.peer(0).Mark.Seq)
 	})
 }

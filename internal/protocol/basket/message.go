@@ -315,7 +315,8 @@ type Vote struct {
 	Closes bool
 	// Effect is for the limit of its user's writes.
 	Effect table.Effect
-	// Watched is set if a key is to change, and a subscriber may follow one of the keys or their pools. The part then needs a Position.
+	// Watched is set if a key is to change, and a subscriber may follow one of the keys or their pools, and it may be waiting for
+	// another request. The part then needs a Position.
 	Watched bool
 	// Lasts, unless zero, is how many microseconds the first timer among its keys had left.
 	Lasts int64

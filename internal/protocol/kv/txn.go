@@ -424,6 +424,8 @@ func (tx *Txn) change(e table.Entry) {
 type Audience interface {
 	// Watches is true if any of them follows a key, and may be for other keys too.
 	Watches(key []byte) bool
+	// InDoubt is true if any of them waits for the fate of a part or of a ticket, and may be otherwise too.
+	InDoubt() bool
 	// Settles is told the fate of a part, which the changes do not show if its keys have ended, and its position or zero.
 	// The write may yet be dropped.
 	Settles(part []byte, committed bool, position table.Seq)

@@ -115,6 +115,9 @@ func put[V any](m *map[string]V, key string, v V) {
 	(*m)[key] = v
 }
 
+// IsOpen reports whether there is any doubt.
+func (ds *OpenParts) IsOpen() bool { return ds.count > 0 && len(ds.parts)+len(ds.locks) > 0 }
+
 // Open returns the beginnings of all the doubts that there are now, and the pools that hang on them.
 func (ds *OpenParts) Open() (events []PartEvent) {
 	for _, d := range ds.parts {

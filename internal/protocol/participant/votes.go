@@ -82,6 +82,8 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 		tx.NoteEffect(table.EndsAHold) // It may, in another slot.
 	}
 	vote.Spare = int64(tx.SettleUp(p.Credit))
+	// Without a position, the writes from here to the apply make one message. Such messages end unless their spans overlap.
+	vote.Watched = vote.Watched && (parts.Basis().Audience.InDoubt() || parts.Basis().InUse < compat.V4)
 	return vote
 }
 

@@ -195,7 +195,7 @@ func (b *backlog) endOnTime(k settledKey) {
 		return
 	}
 	end := b.endOf(k)
-	lived := k.changed && end != k.place
+	lived := k.changed && (end != k.place || !k.positioned)
 	if lived {
 		shown := k.Intent.Shown
 		shown.Version = max(shown.Version, k.position)

@@ -145,6 +145,9 @@ func (f *Feed) HearsOfEnd(e table.Entry) bool {
 	return f.waits[string(e.Key)] != nil
 }
 
+// InDoubt implements kv.Audience.
+func (f *Feed) InDoubt() bool { return f.doubts.IsOpen() }
+
 // Settles implements kv.Audience.
 func (f *Feed) Settles(part []byte, committed bool, position table.Seq) {
 	f.doubts.Settles(part, committed, position)

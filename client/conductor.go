@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/mux"
 )
@@ -24,8 +23,8 @@ type conductor struct {
 	// pass belongs to the spanQueue, and index to the conductors.
 	pass  pass
 	index int
-	// shed ends its steps as a cancel would, but leaves the Call as it is, and a decision to finish.
-	shed atomic.Bool
+	// recalled ends its steps as a cancel would, but leaves a decision to finish. The call then begins again, with the heldHolds.
+	recalled atomic.Bool
 
 	mu sync.Mutex
 	// machine is nil before the first step, and after the last.
@@ -37,6 +36,7 @@ type conductor struct {
 	trouble  error
 	// metRival is set once it has waited for another request, paused once a step has been turned down, and rerouted once a step's leader has been replaced.
 	metRival, paused, rerouted bool
+	holdState
 	// over is nil until somebody waits for it to be closed, after the last step.
 	over chan struct{}
 }
@@ -49,10 +49,18 @@ var (
 var errContended = ServerError("TRYAGAIN undecided: other requests across slots had its keys, or the cluster gave it up")
 
 // conduct starts a call whose keys are in several slots.
-func (b *batch) conduct(call *Call) {
-	d := &conductor{client: b.client, began: b.now, deadline: call.deadline, group: call.relay.Group, payer: call.relay.Payer, call: call}
+func (b *batch) conduct(call *Call, began instant) {
+	d := &conductor{client: b.client, began: began, deadline: call.deadline, group: call.relay.Group, payer: call.relay.Payer, call: call}
 	call.keepsPlace = call.named.request.Pays()
-	if b.client.meetsOutage(call.named.request, b.now, 2*b.client.options.StartWithin) {
+	if passes, err := b.client.conductors.holds.enter(d, b.now); err != nil {
+		call.finish(err)
+	} else if passes {
+		d.enterWindow(b)
+	}
+}
+
+func (d *conductor) enterWindow(b *batch) {
+	if call := d.call; b.client.meetsOutage(call.named.request, b.now, 2*b.client.options.StartWithin) {
 		d.start(b) // That is longer than a failover, so it would only keep a pass from others.
 	} else if starts, err := b.client.conductors.queue.enter(d, b.now); err != nil {
 		call.finish(err)
@@ -61,11 +69,10 @@ func (b *batch) conduct(call *Call) {
 	}
 }
 
-// meetsOutage reports whether a request needs an ensemble that has been asked in vain for so long. In an overload all are, and none counts.
+// meetsOutage reports whether a request needs an ensemble that has been asked in vain for so long. One whose leader is overloaded does not count.
 func (c *Client) meetsOutage(r *basket.Request, now instant, atLeast time.Duration) bool {
 	isDown := c.Outage(atLeast)
-	return isDown != nil && !c.conductors.queue.isCrowded(now) && (isDown(slot.Of(r.Key)) ||
-		slices.ContainsFunc(r.Clauses, func(clause basket.Clause) bool { return isDown(slot.Of(clause.Key)) }))
+	return isDown != nil && slices.ContainsFunc(slotsOf(r), func(s int) bool { return isDown(s) && c.routes.Load().of(s).node.intake.gapAt(now) == 0 })
 }
 
 func (d *conductor) start(b *batch) {
@@ -88,14 +95,10 @@ func (d *conductor) review(b *batch) {
 		d.mu.Unlock()
 		return
 	}
-	reviewer, isHold := call.named.reviewer, !call.keepsPlace
-	d.client.conductors.queue.noteRenewal(d, b.now)
+	reviewer := call.named.reviewer
 	isStuck := d.client.meetsOutage(call.named.request, b.now, basket.RenewEvery/2)
 	if d.advance(b, (*basket.Coordinator).Renew); isStuck {
 		d.client.conductors.queue.leave(b, d, troubled)
-	} else if isHold && d.client.conductors.queue.sheds(d, b.now) {
-		d.shed.Store(true)
-		d.client.sweeper.noteCancel()
 	}
 	if reviewer != nil && reviewer.CallsOff() {
 		d.callOff()
@@ -157,6 +160,9 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 	for i := range steps {
 		d.metRival = d.metRival || steps[i].After > 0 || steps[i].Waits
 	}
+	if call != nil {
+		d.client.conductors.holds.follow(d, steps, ends, b.now)
+	}
 	how := d.passage(ends)
 	var err error
 	if ends {
@@ -172,6 +178,10 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 	}
 	if ends {
 		d.client.conductors.queue.leave(b, d, how)
+	}
+	if ends && d.recalled.Load() && errors.Is(err, ErrNotApplied) {
+		b.conduct(call, d.began)
+	} else if ends {
 		call.finish(err)
 	}
 }

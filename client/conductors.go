@@ -14,6 +14,7 @@ const closingGrace = 100 * time.Millisecond
 
 // conductors is those of a client that have steps under way.
 type conductors struct {
+	holds   heldHolds
 	queue   spanQueue
 	plenty  basket.Plenty
 	notices notices

@@ -54,8 +54,8 @@ type fakeNode struct {
 	frames        []mux.Request  // the last few, without their bodies' memory
 	// overtakes has it answer frames in any order. Otherwise a script that sleeps stands for a node that is busy.
 	overtakes bool
-	// crowded is that of its replies.
-	crowded bool
+	// gap is that of its replies.
+	gap time.Duration
 	// script may answer in the node's place. It runs without the lock, and may sleep.
 	script func(args []string) (reply string)
 }
@@ -235,14 +235,14 @@ func (n *fakeNode) serve(raw net.Conn, direct bool) {
 		}
 		answer := func() (goesOn bool) {
 			reply := n.handle(request)
-			var crowded bool
-			n.cluster.with(func() { lag, crowded = lag+n.distance, n.crowded })
+			var gap time.Duration
+			n.cluster.with(func() { lag, gap = lag+n.distance, n.gap })
 			if time.Sleep(lag); reply == hangUp {
 				return false
 			} else if body := []byte(reply + "\r\n"); request.frame == nil || !strings.Contains("+-:$*", reply[:1]) {
 				socket.Write(body)
 			} else {
-				socket.Write(mux.AppendReply(nil, mux.Reply{ID: request.frame.ID, Status: statusOf(args[0], reply), Crowded: crowded, Body: body}))
+				socket.Write(mux.AppendReply(nil, mux.Reply{ID: request.frame.ID, Status: statusOf(args[0], reply), Gap: gap, Body: body}))
 			}
 			return true
 		}

@@ -10,12 +10,11 @@ import (
 // would keep keys marked, so that requests met each other, and at last the cluster would take their coordinators for dead.
 // An overload would then get less done the larger it was.
 //
-// No request passes another, since it may have to wait for an earlier one of its caller.
+// No request passes another.
 type spanQueue struct {
-	mu       sync.Mutex
-	window   window
-	crowding crowding
-	waiting  []*conductor
+	mu      sync.Mutex
+	window  window
+	waiting []*conductor
 	// mayHaveHolds is false if all that wait are payments or releases.
 	mayHaveHolds bool
 	alarm        *time.Timer // nil unless it is set
@@ -62,8 +61,6 @@ func (q *spanQueue) refuseLastHold(s *sweeper) bool {
 }
 
 func (q *spanQueue) admit(d *conductor, now instant) (admitted bool) {
-	q.crowding.update(now)
-	q.window.regrow(now)
 	d.pass, admitted = q.window.enter(now, d.began, d.deadline)
 	return admitted
 }
@@ -95,38 +92,6 @@ func (q *spanQueue) takeEnded(now instant) (ended []*Call) {
 		return over
 	})
 	return ended
-}
-
-// noteRenewal is for a request that is taking long, and needs its conductor's lock.
-func (q *spanQueue) noteRenewal(d *conductor, now instant) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	var age time.Duration
-	if d.pass.met > 0 && !d.metRival {
-		age = now - d.pass.at
-	}
-	q.crowding.update(now)
-	q.window.giveWay(now, &q.crowding, age)
-}
-
-// isCrowded is that of the window.
-func (q *spanQueue) isCrowded(now instant) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.window.isCrowded(now)
-}
-
-// sheds reports whether a hold that is under way should be called off. It gives up its pass if so.
-func (q *spanQueue) sheds(d *conductor, now instant) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	w := &q.window
-	if d.pass.met == 0 || !w.isCrowded(now) || now-d.pass.at < staleAfter || w.inside <= 2*w.limit() {
-		return false
-	}
-	w.leave(now, d.pass, troubled)
-	d.pass = pass{}
-	return true
 }
 
 // leave gives up a request's pass, if it still has one.

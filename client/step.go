@@ -65,7 +65,7 @@ func (s *stepCall) free() {
 }
 
 func (s *stepCall) isCalledOff() bool {
-	return s.whole != nil && (s.whole.cancelled.Load() || s.conductor.shed.Load() && !s.Decides)
+	return s.whole != nil && (s.whole.cancelled.Load() || s.conductor.recalled.Load() && !s.Decides)
 }
 
 func (s *stepCall) start(b *batch) {

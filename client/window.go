@@ -1,9 +1,6 @@
 package client
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // A window says how many calls may be under way. The others wait in a line, unsent, where they can still be refused for certain.
 // Each connection has one, and so have all of a client's requests across slots together.
@@ -28,10 +25,6 @@ type window struct {
 	mean, timeout time.Duration
 	// heldAt is when a call was last held back.
 	heldAt instant
-	// These are for crowding.go. givesWayAt is when it may next do that, and zero unless it lately has.
-	crowdedUntil, givesWayAt instant
-	// distance is the least mean of any round in which the nodes were not crowded, or zero.
-	distance time.Duration
 	pressure
 }
 
@@ -103,7 +96,7 @@ func (w *window) needs() time.Duration { return min(w.slowest, 4*w.target)*9/8 +
 // refuses reports whether a new call must not join so many that wait. Nobody is refused while a larger window may yet help.
 // One that confirms or releases may join a longer line than the others, and so gets their places.
 func (w *window) refuses(now instant, line int, timeout time.Duration, keepsPlace bool) bool {
-	if line == 0 && !w.isCrowded(now) && (now-w.heldAt > w.longestWait || w.inside == 0 && now-w.movedAt > w.slack) {
+	if line == 0 && (now-w.heldAt > w.longestWait || w.inside == 0 && now-w.movedAt > w.slack) {
 		w.pressure, w.size = pressure{}, max(w.size, firstSize(w.slack))
 	}
 	if line == 0 || !w.flooded && w.slowRounds == 0 {
@@ -143,7 +136,7 @@ func (w *window) isFull() bool { return w.inside >= w.limit() }
 
 // enter returns false if the call must wait.
 func (w *window) enter(now, joined, deadline instant) (pass, bool) {
-	if w.isFull() && !w.isCrowded(now) && now-w.movedAt >= 4*max(w.target, w.slowest) {
+	if w.isFull() && now-w.movedAt >= 4*max(w.target, w.slowest) {
 		// They all wait for something else, such as an ensemble that is down, and must not hold up the others.
 		w.lent += max(w.inside-w.limit(), 0) + max(silentGrowth, w.size/4)
 	}
@@ -200,9 +193,6 @@ func (w *window) resize() {
 	mean, rate := w.took/time.Duration(w.answers), float64(w.met)/float64(w.took)
 	wasFull, earlier := w.heldAt >= w.began, w.mean
 	w.mean, w.lent = mean, w.lent/2
-	if !w.isCrowded(w.began) {
-		w.distance = min(cmp.Or(w.distance, mean), mean)
-	}
 	switch {
 	case w.halvedFor > 0:
 		if w.goesOnHalving(mean) {
@@ -228,9 +218,9 @@ func (w *window) resize() {
 		}
 	}
 	if fits := int(rate * float64(w.target)); mean <= w.target {
-		w.size = max(w.size, fits, w.least())
+		w.size = max(w.size, fits, leastWindow)
 	} else if wasFull {
-		w.size = max(min(w.size, fits), w.size/2, w.least())
+		w.size = max(min(w.size, fits), w.size/2, leastWindow)
 	}
 }
 
@@ -241,7 +231,7 @@ func (w *window) goesOnHalving(mean time.Duration) bool {
 	}
 	isAsBefore := (mean - w.floor).Abs() < w.floor/8
 	if mean < w.unhalved*7/8 && mean > 2*w.slack && !isAsBefore {
-		w.halvedFor, w.unhalved, w.size = 2, mean, max(w.size/2, w.least())
+		w.halvedFor, w.unhalved, w.size = 2, mean, max(w.size/2, leastWindow)
 		w.setFloor(min(w.floor, mean))
 		return true
 	}

@@ -209,7 +209,9 @@ func (r rush) report(b *testing.B, prefix string) {
 		case o.held != nil:
 			unknown++
 		case o.paid != nil:
-			unpaid++
+			if unpaid++; unpaid <= 3 {
+				b.Log("a payment has failed:", o.paid)
+			}
 		default:
 			sold, took = sold+1, append(took, o.took)
 		}

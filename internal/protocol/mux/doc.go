@@ -8,7 +8,10 @@ import "github.com/brightgate/tutti/internal/protocol/table"
 
 // A protocol is what gateways and Go clients say to nodes. Each end speaks a range of them, and a connection uses the newest
 // that both do. A release that changes a frame or a command raises NewestProtocol, and goes on speaking the one before.
-const OldestProtocol, NewestProtocol = 1, 1
+const OldestProtocol, NewestProtocol = 1, 2
+
+// GapProtocol is the first whose replies may have a Gap.
+const GapProtocol = 2
 
 // MaxRequest bounds the body of a request, and MaxReply that of a reply.
 const MaxRequest, MaxReply = table.MaxWriteBytes + 1<<20 - 1<<10, 1 << 30

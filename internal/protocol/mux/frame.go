@@ -3,6 +3,7 @@ package mux
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 )
@@ -100,8 +101,11 @@ func (s Status) MayResend(write bool) bool { return s >= Moved || s == Unknown &
 type Reply struct {
 	ID     ID
 	Status Status
-	// Crowded is set if the connection's requests have lately had to wait for the node's processors. The sender should then send less.
+	// Crowded is only for protocol 1. It is set if the connection's requests have lately had to wait for the node's processors.
 	Crowded bool
+	// Gap, unless zero, is how long the sender should leave between the parts of new holds at this node. It needs protocol 2, where
+	// it follows the status, as four bytes of microseconds.
+	Gap time.Duration
 	// Body is one RESP reply. Unless the status is that of a result, it is an error that tells people why.
 	Body []byte
 }
@@ -110,7 +114,8 @@ type Reply struct {
 const (
 	shortHeader, termsSize = 13, 24
 	LongestHeader          = shortHeader + termsSize
-	ReplyHeader            = 9
+	ReplyHeader, gapSize   = 9, 4
+	LongestReplyHeader     = ReplyHeader + gapSize
 )
 
 // ErrMalformed ends a connection, since the next frame cannot be found.
@@ -165,11 +170,15 @@ func AppendReplyHeader(b []byte, r Reply, length int) []byte {
 	if r.Crowded {
 		r.Status |= isCrowded
 	}
-	return append(le.AppendUint32(le.AppendUint32(b, uint32(length)), uint32(r.ID)), byte(r.Status))
+	b = le.AppendUint32(le.AppendUint32(b, uint32(length)), uint32(r.ID))
+	if r.Gap == 0 {
+		return append(b, byte(r.Status))
+	}
+	return le.AppendUint32(append(b, byte(r.Status|hasGap)), uint32(max(r.Gap.Microseconds(), 1)))
 }
 
-// isCrowded is a bit of the status's byte.
-const isCrowded Status = 1 << 7
+// These are bits of the status's byte.
+const isCrowded, hasGap Status = 1 << 7, 1 << 6
 
 // AppendReply appends a whole reply.
 func AppendReply(b []byte, r Reply) []byte {
@@ -184,12 +193,21 @@ func ReadReply(b []byte) (r Reply, size int, err error) {
 	if len(b) < ReplyHeader {
 		return Reply{}, 0, nil
 	}
-	length, status := le.Uint32(b), Status(b[8])&^isCrowded
-	if length < shortestReply || length > MaxReply || status > Goodbye {
+	length, bits, header := le.Uint32(b), Status(b[8]), ReplyHeader
+	if length < shortestReply || length > MaxReply || bits&^(isCrowded|hasGap) > Goodbye {
 		return Reply{}, 0, ErrMalformed
 	}
-	if size = ReplyHeader + int(length); size > len(b) {
+	if bits&hasGap != 0 {
+		header += gapSize
+	}
+	if size = header + int(length); size > len(b) {
 		return Reply{}, 0, nil
 	}
-	return Reply{ID(le.Uint32(b[4:])), status, Status(b[8])&isCrowded != 0, b[ReplyHeader:size:size]}, size, nil
+	r = Reply{ID: ID(le.Uint32(b[4:])), Status: bits &^ (isCrowded | hasGap), Crowded: bits&isCrowded != 0, Body: b[header:size:size]}
+	if bits&hasGap != 0 {
+		if r.Gap = time.Duration(le.Uint32(b[ReplyHeader:])) * time.Microsecond; r.Gap == 0 {
+			return Reply{}, 0, ErrMalformed
+		}
+	}
+	return r, size, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"reflect"
 	"testing"
+	"time"
 )
 
 func TestARequestHasItsBodyOnlyOnceItIsWhole(t *testing.T) {
@@ -26,7 +27,7 @@ func TestARequestHasItsBodyOnlyOnceItIsWhole(t *testing.T) {
 }
 
 func TestAReplyIsReadOnlyOnceItIsWhole(t *testing.T) {
-	sent := Reply{ID: 7, Status: Moved, Crowded: true, Body: []byte("-MOVED 1 n2:7379\r\n")}
+	sent := Reply{ID: 7, Status: Moved, Crowded: true, Gap: 1500 * time.Microsecond, Body: []byte("-MOVED 1 n2:7379\r\n")}
 	stream := AppendReply(nil, sent)
 	for have := range len(stream) + 1 {
 		want, wantSize := Reply{}, 0

@@ -123,6 +123,8 @@ type session struct {
 type lasting struct {
 	// greeted is set on a node once TUTTI.HELLO has succeeded, so that the caller is a gateway or a Go client of this cluster.
 	greeted bool
+	// takesGaps is set if its protocol has them.
+	takesGaps bool
 	// wantsFrames is set from TUTTI.FRAMES to the end of its batch.
 	wantsFrames bool
 	signs       librarySigns
@@ -223,7 +225,7 @@ func (c *conn) serve() {
 			if c.budget.Member.Due() {
 				c.takeTurn(keepBatch)
 			}
-			if fatal = c.runBatch(); c.frames != nil {
+			if fatal = c.runBatch(); c.frames != nil && !c.takesGaps {
 				c.replies.crowded.Store(c.budget.Ledger.Now()-began > crowdedAfter)
 			}
 			if c.wantsFrames {

@@ -151,6 +151,7 @@ func (l *local) lineUp(j job) (s *submitted, room bool) {
 	if c.terms.shared {
 		s.op.toll = tollFor(j.body, &c.call)
 	}
+	s.enterValve()
 	l.unsentCost += s.cost
 	l.unsent = append(l.unsent, s)
 	return s, c.keepPlace(s)

@@ -45,7 +45,7 @@ type terms struct {
 	waits bool
 }
 
-// crowdedAfter is how long a batch may take, with its waits for a turn and for locks, before its sender is told to send less.
+// crowdedAfter is how long a batch may take, with its waits for a turn and for locks, before a sender of protocol 1 is told to send less.
 const crowdedAfter = 10 * time.Millisecond
 
 // mostWaiting keeps the requests that wait for marks from taking all of a connection's backlog.
@@ -69,6 +69,7 @@ func (l *local) askForFrames(command.Args) *wire.Error {
 func (c *conn) beginFrames() {
 	c.awaitReplies(c.replies.settled)
 	c.wantsFrames, c.replies.anyOrder, c.parser = false, true, wire.Parser{}
+	c.replies.tap.User = c.chargedAs.User
 	c.frames = &framing{connection: c.local.tx.Pass.Connection, workers: &workers{conn: c, payers: map[uint32]*payer{}, callers: map[uint32]callerAtWork{}}}
 }
 
@@ -220,8 +221,8 @@ func (c *conn) sealFrame() {
 }
 
 func (r *replies) writeHeader(out *wire.Output, id mux.ID, status mux.Status, length int) {
-	var header [mux.ReplyHeader]byte
-	out.Copy(mux.AppendReplyHeader(header[:0], mux.Reply{ID: id, Status: status, Crowded: r.crowded.Load()}, length))
+	var header [mux.LongestReplyHeader]byte
+	out.Copy(mux.AppendReplyHeader(header[:0], mux.Reply{ID: id, Status: status, Crowded: r.crowded.Load(), Gap: r.outlet.conn.gap()}, length))
 }
 
 // statusOf returns that of a request which has ended with an error.

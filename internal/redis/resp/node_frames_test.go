@@ -25,8 +25,9 @@ type framedClient struct {
 	last mux.ID
 	// early has the replies that have come before they were wanted.
 	early map[mux.ID]string
-	// crowded is that of the last reply.
+	// These are those of the last reply.
 	crowded bool
+	gap     time.Duration
 }
 
 func (c *testClient) frames() *framedClient {
@@ -80,7 +81,7 @@ func (c *framedClient) replyTo(id mux.ID) string {
 		} else if size > 0 {
 			body := testClient{r: bufio.NewReader(bytes.NewReader(r.Body))}
 			c.early[r.ID], frame = statusNames[r.Status]+" "+body.reply(), nil
-			c.crowded = r.Crowded
+			c.crowded, c.gap = r.Crowded, r.Gap
 		}
 	}
 	defer delete(c.early, id)

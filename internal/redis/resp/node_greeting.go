@@ -58,7 +58,7 @@ func (l *local) greet(args command.Args) *wire.Error {
 		return err
 	}
 	l.holdTo(state, name)
-	c.greeted = true
+	c.greeted, c.takesGaps = true, protocol >= mux.GapProtocol
 	wire.WriteArray(c.out, protocol, name.String())
 	return nil
 }

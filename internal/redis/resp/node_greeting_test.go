@@ -47,7 +47,7 @@ func TestAGreetingThatIsRefusedEndsItsConnection(t *testing.T) {
 		"1 1 anywhere:1":                      "CLUSTERDOWN no name: the address needs the cluster's name...",
 		"1 1 anywhere:1 0000000000000002":     "CLUSTERDOWN wrong cluster:...",
 		"1 1 10.0.0.2:7379 0000000000000001":  "CLUSTERDOWN...",
-		"2 3 anywhere:1 0000000000000001":     "CLUSTERDOWN wrong release: this node speaks protocols 1 to 1, and its caller 2 to 3...",
+		"3 4 anywhere:1 0000000000000001":     "CLUSTERDOWN wrong release: this node speaks protocols 1 to 2, and its caller 3 to 4...",
 		"0 0 anywhere:1 0000000000000001":     "CLUSTERDOWN wrong release:...",
 		"one 1 anywhere:1 0000000000000001":   "ERR...",
 		"1 1 anywhere:1 nonsense":             "ERR...",
@@ -67,7 +67,7 @@ func TestOnlyANodeOfDevTakesAGreetingWithoutAName(t *testing.T) {
 }
 
 func TestACallerOfALaterReleaseIsToldTheNewestProtocolThatBothSpeak(t *testing.T) {
-	start(t, Config{}).connect().script("TUTTI.HELLO 1 2 anywhere:1 0000000000000001 => [1 0000000000000001]\nSET a 1 => OK")
+	start(t, Config{}).connect().script("TUTTI.HELLO 1 3 anywhere:1 0000000000000001 => [2 0000000000000001]\nSET a 1 => OK")
 }
 
 // These are the first packets of the Go client of 0.4.0, which its gateways use too.

@@ -50,6 +50,7 @@ type replies struct {
 	anyOrder bool
 	// crowded is for mux.Reply.
 	crowded atomic.Bool
+	tap     fair.Tap
 	// outlet is the replies that has the socket: this one, or for a worker that of its connection.
 	outlet *replies
 

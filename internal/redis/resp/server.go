@@ -107,6 +107,7 @@ type Server struct {
 	scripts      script.Cache
 	turnstiles   turns.Turnstiles
 	plenty       plenty
+	valve        fair.Valve
 	latestMap    atomic.Pointer[routeMap]
 	closing      atomic.Bool
 	// advised has the advice to operators that has been logged.

@@ -36,6 +36,8 @@ type submitted struct {
 	// underWay is zero unless it is a write, and has not finished.
 	underWay fair.Writes
 	audience audience
+	// inValve is set while the valve counts it as under way.
+	inValve bool
 
 	outcome kv.Outcome
 	leader  quorum.NodeID
@@ -77,6 +79,7 @@ func (s *submitted) init() {
 		}
 		s.underWay.End()
 		s.underWay = fair.Writes{}
+		s.leaveValve()
 		s.op.body = nil // A script's draft has values that may since have been replaced.
 		s.conn.outstanding.near(s.Slot).Add(-1)
 		s.conn.replies.finished(s)

@@ -37,8 +37,8 @@ type intake struct {
 	gap, until atomic.Int64
 
 	// The rest belongs to the heldHolds. The next part may begin once none is owed.
-	owed, lent float64
-	asOf       instant
+	owed float64
+	asOf instant
 	// line counts the parts that wait for it.
 	line int
 	// floodedUntil follows a refusal. The line is kept short until then, since a long one gains nothing.
@@ -82,16 +82,8 @@ func (in *intake) isShut(now instant) bool {
 	if now > in.asOf {
 		in.owed, in.asOf = max(in.owed-float64(now-in.asOf)/float64(gap), -max(float64(shortWait)/float64(gap), 1)), now
 	}
-	return in.owed > in.lent || in.line > 0
+	return in.owed > 0 || in.line > 0
 }
-
-// isFull reports whether a flooded node's line is long enough, or has too long to wait yet.
-func (in *intake) isFull(now instant) bool {
-	gap := in.gapAt(now)
-	return time.Duration(in.owed*float64(gap)) > bunchWait || in.line >= max(bunch, int(shortWait/max(gap, 1)))
-}
-
-const bunch, bunchWait = 8, 200 * time.Millisecond
 
 // slotsOf returns each slot of a request once, its home first.
 func slotsOf(r *basket.Request) []int {
@@ -139,7 +131,7 @@ func (h *heldHolds) enter(d *conductor, now instant) (passes bool, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for in := range c.intakes(d.slots) {
-		if now < in.floodedUntil && in.isShut(now) && in.isFull(now) {
+		if now < in.floodedUntil && time.Duration(in.line)*in.gapAt(now) > shortWait {
 			in.floodedUntil = now + floodedFor
 			return false, errBusy
 		}
@@ -194,10 +186,7 @@ func (h *heldHolds) review(c *Client) {
 		return over
 	})
 	for _, n := range nodes {
-		in := &n.intake
-		if in.line = 0; !in.isShut(b.now) && b.now < in.floodedUntil {
-			in.lent = float64(bunch)
-		}
+		n.intake.line = 0
 	}
 	h.waiting = waiting[:0]
 	for _, d := range waiting {
@@ -206,9 +195,6 @@ func (h *heldHolds) review(c *Client) {
 		} else {
 			h.lineUp(d, b.now)
 		}
-	}
-	for _, n := range nodes {
-		n.intake.lent = 0
 	}
 	clear(waiting[len(h.waiting):])
 	silent := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.intake.needsNews(n, b.now) })

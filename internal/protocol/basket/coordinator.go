@@ -307,9 +307,6 @@ func (c *Coordinator) prepare(from, to int, after time.Duration) {
 		c.giveUp()
 		return
 	}
-	if c.numbered == 0 {
-		c.unrenewed = 0
-	}
 	for i := range c.parts {
 		p := &c.parts[i]
 		if p.tried = from <= i && i < to && !p.marked; p.tried {

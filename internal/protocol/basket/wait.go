@@ -74,7 +74,7 @@ type waiting struct {
 	renewals int
 	moves    bool
 	// idle counts the calls of Renew since it was last seen to, and unkept those since its ticket was last asked for or renewed.
-	idle, unkept, unrenewed int
+	idle, unkept int
 }
 
 // standing is a part's.
@@ -183,8 +183,7 @@ func (c *Coordinator) Renew() []Step {
 		return nil
 	}
 	holds := func(p part) bool { return p.queued || p.marked || p.preparing && c.idle >= longestIdle }
-	c.unrenewed++
-	all := c.renewals == 0 && c.moves && slices.ContainsFunc(c.parts, holds) && (c.unrenewed > 1 || c.setbacks > 0)
+	all := c.renewals == 0 && c.moves && slices.ContainsFunc(c.parts, holds)
 	if !c.OnlyReads() && c.unkept > 1 && c.idle <= longestIdle {
 		c.unkept = 0
 		c.tellHome(Step{Command: KeepCommand})
@@ -193,7 +192,7 @@ func (c *Coordinator) Renew() []Step {
 		for i := range c.parts {
 			c.tellPart(Step{Command: RenewCommand, part: i})
 		}
-		c.renewals, c.moves, c.unrenewed = len(c.parts), false, 0
+		c.renewals, c.moves = len(c.parts), false
 	}
 	return c.steps
 }

@@ -17,7 +17,8 @@ func (f *fakeCluster) obliging(instead func(command string) string) {
 	vote := bulk(new(basket.Vote).Append(nil))
 	replies := map[string]string{basket.OpenCommand: bulk(new(basket.Ruling).Append(nil)), basket.CheckCommand: vote, basket.PrepareCommand: vote,
 		basket.DecideCommand: bulk((&basket.Ruling{Standing: basket.Accepted}).Append(nil)), basket.ApplyCommand: bulk([]byte{1, 0}),
-		basket.ReleaseCommand: bulk(nil), basket.CloseCommand: bulk(nil), basket.TellCommand: bulk(nil)}
+		basket.ReleaseCommand: bulk(nil), basket.CloseCommand: bulk(nil), basket.TellCommand: bulk(nil),
+		basket.RenewCommand: bulk([]byte{0}), basket.KeepCommand: bulk(nil)}
 	f.with(func() {
 		for _, n := range f.nodes {
 			n.script = func(args []string) string {
@@ -214,6 +215,22 @@ func TestLosersLeaveTheGapsOfTheirPartsToOthers(t *testing.T) {
 		})
 		if o.won.Load() != 900 {
 			t.Errorf("only %d were told that they had lost", o.won.Load())
+		}
+	})
+}
+
+// The node has slowed down since their holds won, so their line is far longer than a hold may join.
+func TestNoPaymentIsRefusedWhileItHasTime(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial(Options{Timeout: 20 * time.Second})
+		f.obliging(func(command string) string {
+			if command == basket.DecideCommand {
+				time.Sleep(2 * ms)
+			}
+			return ""
+		})
+		if o := offerEvery(t, c, 3000, ms, paySeat); o.won.Load() != 3000 {
+			t.Errorf("%d were refused", o.busy.Load())
 		}
 	})
 }

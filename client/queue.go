@@ -32,7 +32,7 @@ func (q *spanQueue) enter(d *conductor, now instant) (starts bool, err error) {
 	for d.call.keepsPlace && q.mayHaveHolds && q.refuses(d, now) {
 		q.mayHaveHolds = q.refuseLastHold(&d.client.sweeper)
 	}
-	if q.refuses(d, now) {
+	if q.isFull(d.client) || !d.call.keepsPlace && q.refuses(d, now) {
 		return false, errBusy
 	}
 	if len(q.waiting) == 0 && q.admit(d, now) {
@@ -44,8 +44,13 @@ func (q *spanQueue) enter(d *conductor, now instant) (starts bool, err error) {
 	return false, nil
 }
 
+func (q *spanQueue) isFull(c *Client) bool {
+	return len(q.waiting) >= min(c.options.MaxPending, mostWaitingSpans)
+}
+
+// refuses reports whether the line is too long. A payment joins it all the same, since its hold has been let in.
 func (q *spanQueue) refuses(d *conductor, now instant) bool {
-	return len(q.waiting) >= min(d.client.options.MaxPending, mostWaitingSpans) || q.window.refuses(now, len(q.waiting), d.deadline-now, d.call.keepsPlace)
+	return q.isFull(d.client) || q.window.refuses(now, len(q.waiting), d.deadline-now, d.call.keepsPlace)
 }
 
 // refuseLastHold makes room for a payment, and reports whether it could.

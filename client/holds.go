@@ -48,6 +48,8 @@ type intake struct {
 const (
 	// shortWait is about how long the line is at a flooded node, and how much of a gap that is not used may be had later.
 	shortWait, floodedFor = 50 * time.Millisecond, time.Second
+	// That is at least savedParts, so that a light client need never wait.
+	savedParts = 3
 	// A node with a line is asked for news once it has been silent for askAfter.
 	askAfter = 200 * time.Millisecond
 )
@@ -80,7 +82,7 @@ func (in *intake) isShut(now instant) bool {
 		return false
 	}
 	if now > in.asOf {
-		in.owed, in.asOf = max(in.owed-float64(now-in.asOf)/float64(gap), -max(float64(shortWait)/float64(gap), 1)), now
+		in.owed, in.asOf = max(in.owed-float64(now-in.asOf)/float64(gap), -max(float64(shortWait)/float64(gap), savedParts)), now
 	}
 	return in.owed > 0 || in.line > 0
 }

@@ -107,7 +107,7 @@ func (f *shopFloor) beginHolds(c *floorClient) {
 		f.hear(c)
 	}
 	if c.gap != 0 {
-		c.owed = max(c.owed-ratio(milli, c.gap), -max(ratio(50*milli, c.gap), 1))
+		c.owed = max(c.owed-ratio(milli, c.gap), -max(ratio(50*milli, c.gap), 3))
 	}
 	for ; len(c.line) > 0; c.line = c.line[1:] {
 		if waited := f.now - c.line[0]; waited > 700*milli {

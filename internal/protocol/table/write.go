@@ -46,7 +46,9 @@ func (w *Write) Make(t *Table, changes []Entry) {
 		}
 		notes = appendNote(notes, hash, t.digest-before)
 	}
-	w.records, w.notes, w.digest = records, notes, t.digest
+	if w.records, w.notes = records, notes; w.IsPacked() {
+		w.digest = t.digest
+	}
 }
 
 func appendNote(notes []byte, hash uint64, difference Digest) []byte {

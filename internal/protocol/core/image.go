@@ -111,8 +111,7 @@ func (im *Image) loadOwn(tag byte, r *codec.Reader) {
 	case lineageTag:
 		im.lineage = lineage.ReadRecord(r)
 	case lackedTag:
-		im.lineage = lineage.ReadRecord(r)
-		im.lineage.Lacked = r.Uint()
+		im.lineage = lineage.ReadRecordV4(r)
 	case stampTag:
 		im.stamp = r.Fixed()
 	case inUseTag:

@@ -117,7 +117,7 @@ func TestAPipelineOfTwoCopiesThatFollowsAReplyAtOnceIsNotTakenForAResend(t *test
 	c.Write(encode("PING"))
 	c.reply()
 	c.Write(append(encode("CAS.GET", "a"), encode("CAS.GET", "a")...))
-	if c.reply() == "closed" || c.reply() == "closed" {
+	if first, second := c.reply(), c.reply(); first == "closed" || second == "closed" {
 		t.Error("it has lost its connection")
 	}
 }

@@ -76,7 +76,7 @@ var sequenceBugs = []mutant{
 	{"take-ignores-a-release", "a basket is not told that an earlier one releases a claim in its slot",
 		[]edit{{"protocol/admission", "AfterDelete: a.freeing != nil", "AfterDelete: false"}}},
 	{"later-rival-wins", "a basket that is tried beside earlier ones for its seat gets that",
-		[]edit{{"protocol/admission", "OnlyRefusal: a.firstRival != nil", "OnlyRefusal: false"}}},
+		[]edit{{"protocol/admission", "OnlyRefusal: len(rivals) > 0", "OnlyRefusal: false"}}},
 	{"sequence-of-idle-rivals", "two baskets count as rivals though the earlier leaves their check as it was",
 		[]edit{{"protocol/admission", " && check.terms != termsOfValue(c.Value)", ""}}},
 }

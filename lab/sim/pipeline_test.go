@@ -327,3 +327,24 @@ func (o *pipedOrder) deletes(key string) bool {
 func (o *pipedOrder) writesKeyOf(other *pipedOrder) bool {
 	return slices.ContainsFunc(o.words, func(word string) bool { return strings.HasPrefix(word, "{row") && slices.Contains(other.words, word) })
 }
+
+func TestACrowdOnOneSeatIsRefusedTogether(t *testing.T) {
+	t.Parallel()
+	const crowd, commit = 100, 20 * ms
+	p := calm(3, 3)
+	p.ensembles, p.syncTime, p.latency = 4, commit, ms/4
+	tell(t, p, func(s *story) {
+		s.settle()
+		s.exchange("MSET {b}1 free {b}2 free")
+		for i, order := range []string{"IFVER {b}0 0 SET {b}0 #", "IFEQ {b}1 free SET {b}1 #", "IFEQ {b}2 free SET {b}2 # PX 60000"} {
+			shop, began := &shop{pipeline: &pipeline{story: s, caller: &caller{w: s.world, pass: replaying}}}, s.now
+			for n := range crowd {
+				shop.send(strings.ReplaceAll("CAS.DO {a}# "+order, "#", fmt.Sprint(i, "fan", n)), nil)
+			}
+			s.await("all are answered", func() bool {
+				return !slices.ContainsFunc(shop.orders, func(o *pipedOrder) bool { return o.result == "" })
+			})
+			s.require(shop.orders[0].result == "won" && s.now-began < 8*commit, "after %v, there is %v", s.now-began, shop.orders[0])
+		}
+	})
+}

@@ -117,10 +117,13 @@ func (s *Sequence) add(p *Place, slot uint16, st stake) {
 // mostAhead is how many stakes may be ahead of a request across slots that starts. That is as many orders as may wait at a pool's leader.
 const mostAhead = 2 * basket.LongestLine
 
-// ahead is the earlier places that bear on one. Any may be nil, and the others are not looked for if one bars it.
-type ahead struct{ barring, freeing, firstRival, lastRival *Place }
+// ahead is the earlier places that bear on one. The others are not looked for if one bars it.
+type ahead struct {
+	barring, freeing *Place
+	rivals           []*Place
+}
 
-// lookAhead finds the nearest of each kind. Waiting for that one wakes few commands at a time.
+// lookAhead finds all rivals, and the nearest of the other kinds. Waiting for that one wakes few commands at a time.
 func (p *Place) lookAhead() (a ahead) {
 	for i := 0; i < len(p.stretches) && !p.isClear; i++ {
 		earlier, own := p.stretches[i].split(p)
@@ -135,7 +138,7 @@ func (p *Place) lookAhead() (a ahead) {
 			}
 		}
 	}
-	p.isClear = a == ahead{}
+	p.isClear = a.freeing == nil && a.rivals == nil
 	return a
 }
 
@@ -146,9 +149,7 @@ func (a *ahead) note(earlier *Place, b bearing) (isBarred bool) {
 	case frees:
 		a.freeing = cmp.Or(a.freeing, earlier)
 	case rivals:
-		if a.lastRival = cmp.Or(a.lastRival, earlier); a.firstRival == nil || earlier.number < a.firstRival.number {
-			a.firstRival = earlier
-		}
+		a.rivals = append(a.rivals, earlier)
 	}
 	return b == bars
 }
@@ -156,29 +157,29 @@ func (a *ahead) note(earlier *Place, b bearing) (isBarred bool) {
 // MayStart reports whether a command of one slot may be sent, or be sent again.
 func (p *Place) MayStart() bool { return p.lookAhead().barring == nil }
 
-// mostPostponed bounds the tries that a basket makes beside its rivals. After those it waits for them all.
-const mostPostponed = 4
-
 // Start reports that of any command. If not, the command is woken later.
 //
-// A basket with several rivals ahead is tried beside them, and again when the first has left. So a crowd that wants one seat is refused together.
+// A basket with several rivals ahead is tried beside them, and again when the first has left. So a crowd that wants one seat is refused
+// together. After each further try it waits for twice as many, in case they all leave the seat free.
 func (p *Place) Start() (_ basket.Precedence, starts bool) {
+	const mostDoublings = 16
 	a := p.lookAhead()
-	awaited := a.barring
+	slices.SortFunc(a.rivals, inOrder)
+	awaited, rivals := a.barring, slices.Compact(a.rivals)
 	switch {
 	case awaited != nil:
 	case a.freeing != nil && p.postponed > 0:
 		awaited = a.freeing
-	case p.postponed >= mostPostponed:
-		awaited = a.lastRival
-	case p.hasTried || a.firstRival == a.lastRival:
-		awaited, p.hasTried = a.firstRival, false
+	case len(rivals) == 1 || len(rivals) > 1 && p.hasTried:
+		awaited, p.hasTried = rivals[min(1<<min(max(p.postponed-1, 0), mostDoublings), len(rivals))-1], false
 	}
 	if awaited != nil {
 		awaited.heirs = append(awaited.heirs, p)
 	}
-	return basket.Precedence{OnlyRefusal: a.firstRival != nil, AfterDelete: a.freeing != nil}, awaited == nil
+	return basket.Precedence{OnlyRefusal: len(rivals) > 0, AfterDelete: a.freeing != nil}, awaited == nil
 }
+
+func inOrder(a, b *Place) int { return cmp.Compare(a.number, b.number) }
 
 // Postpone comes before the next Start of a basket that had a Precedence, and has not applied.
 func (p *Place) Postpone() { p.postponed, p.hasTried = p.postponed+1, true }
@@ -212,6 +213,6 @@ func (s *Sequence) Leave(p *Place, answered mono.Time) Wakes {
 	}
 	wakes := p.heirs
 	p.stretches, p.heirs = nil, nil
-	slices.SortFunc(wakes, func(a, b *Place) int { return cmp.Compare(a.number, b.number) })
+	slices.SortFunc(wakes, inOrder)
 	return wakes
 }

@@ -65,26 +65,26 @@ func TestHowABasketStartsBehindTwoOthers(t *testing.T) {
 	}
 }
 
-func TestACrowdIsTriedAgainTogetherWhenItsFirstHasLeft(t *testing.T) {
+func TestACrowdIsTriedAgainAfterTwiceAsManyEachTime(t *testing.T) {
 	s := new(Sequence)
 	var crowd []*Place
-	for range 2 * mostPostponed {
-		crowd = append(crowd, s.joining(t, "IFVER seat 0 SET seat mine"))
+	for range 100 {
+		crowd = append(crowd, s.joining(t, "IFVER seat 0 SET seat mine IFVER other 0 SET other mine"))
 	}
 	last := crowd[len(crowd)-1]
 	expectStart(t, crowd[1], nil)
-	for i := range mostPostponed - 1 {
+	for _, leaving := range []int{1, 2, 4, 8, 16, 32, 36} {
 		expectStart(t, last, onlyRefusal)
 		last.Postpone()
-		if expectStart(t, last, nil); !slices.Contains(s.Leave(crowd[i], 0), last) {
-			t.Fatal("the last sleeps on after the first has left")
+		expectStart(t, last, nil)
+		for i, rival := range crowd[:leaving] {
+			if woken := slices.Contains(s.Leave(rival, 0), last); woken != (i == leaving-1) {
+				t.Fatalf("it is %t that it is woken after %d of %d", woken, i+1, leaving)
+			}
 		}
+		crowd = crowd[leaving:]
 	}
-	expectStart(t, last, onlyRefusal)
-	last.Postpone()
-	if expectStart(t, last, nil); !crowd[len(crowd)-2].IsAwaited() {
-		t.Error("it is tried beside its rivals without end")
-	}
+	expectStart(t, last, freely)
 }
 
 func TestATakeThatWasPostponedWaitsForAllEarlierDeletes(t *testing.T) {

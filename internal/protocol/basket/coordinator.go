@@ -129,7 +129,7 @@ func NewCoordinator(r *Request, seed [16]byte, timeout time.Duration) *Coordinat
 
 // Reset is NewCoordinator for one that is zero, or has been cleared. It must not be copied afterwards.
 func (c *Coordinator) Reset(r *Request, seed [16]byte, timeout time.Duration) {
-	c.request, c.closes, c.timeout = r, r.Closes(), timeout
+	c.request, c.closes, c.timeout = r, r.Closes() && !r.OnlyRefusal, timeout
 	c.decision.ID, c.decision.Home = seed, slot.Of(r.Key)
 	if r.Keep > 0 {
 		c.decision.Saving, c.decision.Caller = Saving{r.Fingerprint(), r.Keep, r.LastLoss}, r.Caller

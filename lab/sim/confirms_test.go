@@ -81,6 +81,29 @@ func TestEveryHoldOfAFullClusterCanEndThoughItsClientHasSpentTheReserve(t *testi
 	}
 }
 
+func TestEveryClaimOfAFullClusterCanBePaidAndLeavesItNoFuller(t *testing.T) {
+	t.Parallel()
+	for _, spans := range []bool{false, true} {
+		p := calm(4, 1)
+		p.memoryLimit = 1 << 20
+		onStageWith(t, p, 3, func(s *story, cast []*node) {
+			s.spendReserve(spans)
+			s.exchange("POOL.SET {b}floor 1000000")
+			holds := 0
+			for ; s.exchange(fmt.Sprintf("POOL.TAKE {b}floor {b}c%d 1 PX 3600000", holds)).outcome != kv.Full; holds++ {
+			}
+			full := cast[0].core.Stats().KeyBytes
+			for n := range holds {
+				s.require(s.applies(spans, fmt.Sprintf("%036d", n), fmt.Sprint("PERSIST {b}c", n)), "claim %d of %d cannot be paid", n, holds)
+			}
+			s.require(cast[0].core.Stats().KeyBytes <= full, "the payments have taken the keys from %d bytes to %d", full, cast[0].core.Stats().KeyBytes)
+			for n := range holds {
+				s.refund(fmt.Sprint("{b}c", n))
+			}
+		})
+	}
+}
+
 func TestAClientWhoseRepliesPileUpIsRefusedHoldsAndNeverConfirms(t *testing.T) {
 	t.Parallel()
 	for _, spans := range []bool{false, true} {

@@ -263,7 +263,7 @@ func (ps Pools) claimTimer(t table.Timer) table.Timer {
 	if t == 0 {
 		return 0
 	}
-	return table.Duration(max(elapsed.Time(t.End()), ps.Present())).Unreserved()
+	return t.NotBefore(ps.Present())
 }
 
 // replace stores a change of a key that is or becomes a claim.

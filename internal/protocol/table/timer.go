@@ -102,5 +102,10 @@ func (t Timer) Left(now Times) int64 {
 // DueAt returns a duration that is due at a reading of the elapsed clock, and reserves no room.
 func DueAt(due elapsed.Time) Timer { return newTimer(int64(due-elapsed.Grain), unreservedBit) }
 
+// NotBefore returns a duration that ends with t or else at a later time, and reserves what t does.
+func (t Timer) NotBefore(end elapsed.Time) Timer {
+	return newTimer(max(t.End(), int64(end)), t.bits()&unreservedBit)
+}
+
 // Unreserved returns a duration for which no room is reserved, since no confirm will make its entry longer.
 func (t Timer) Unreserved() Timer { return newTimer(t.End(), unreservedBit) }

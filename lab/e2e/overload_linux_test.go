@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"errors"
 	"flag"
 	"fmt"
@@ -16,10 +17,11 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/workload"
 )
 
 var (
-	linkRate = flag.Int("link", 4, "megabytes a second that a node can send in BenchmarkOverloadOfAHotPool")
+	linkRate = flag.Int("link", 6, "megabytes a second that a node can send in BenchmarkOverloadOfAHotPool")
 	hotRate  = flag.Int("hot-orders", 1500, "orders a second for the hot pool there")
 )
 
@@ -67,11 +69,17 @@ func BenchmarkOverloadThroughAFreeze(b *testing.B) {
 	}
 }
 
-// BenchmarkOverloadOfAHotPool has twenty clients offer more orders for one pool than its leader's link can carry. No seat or request key
-// has that leader, as is usual in a large fleet. Other shows sell meanwhile. It changes the loopback device, so it needs root and a network of its own:
+// BenchmarkOverloadOfAHotPool has sellers offer more orders for one pool than its leader's link can carry. No seat or request key
+// has that leader, as is usual in a large fleet. Its claims have long names, so that its link is full long before those of only four other nodes.
+// Other shows sell meanwhile. It changes the loopback device, so it needs root and a network of its own:
 //
 //	unshare -n sh -c "ip link set lo up; go test ./lab/e2e -run '^$' -bench HotPool -benchtime 1x"
 func BenchmarkOverloadOfAHotPool(b *testing.B) {
+	b.Run("clients-20", func(b *testing.B) { overloadAHotPool(b, dialSellers, 20) })
+	b.Run("gateways-4", func(b *testing.B) { overloadAHotPool(b, pipelineSellers, 4) })
+}
+
+func overloadAHotPool(b *testing.B, dial func(*testing.B, *devcluster.Cluster, int) sellers, count int) {
 	const nodes, lasting = 5, 12 * time.Second
 	if devices, _ := net.Interfaces(); slices.ContainsFunc(devices, func(d net.Interface) bool { return d.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp }) {
 		b.Skip("this needs a network namespace of its own")
@@ -80,7 +88,7 @@ func BenchmarkOverloadOfAHotPool(b *testing.B) {
 	time.Sleep(2 * time.Second) // for the leaders to take their places
 	views, err := c.Views(b.Context())
 	devtest.Must(b, err)
-	sellers, hot := dialSellers(b, c, 20), views.OfKey("{hot}").Leader
+	sellers, hot := dial(b, c, count), views.OfKey("{hot}").Leader
 	var rows []string
 	for i := range 5000 {
 		if row := fmt.Sprintf("{row%d}", i); views.OfKey(row).Leader != hot {
@@ -88,7 +96,7 @@ func BenchmarkOverloadOfAHotPool(b *testing.B) {
 		}
 	}
 	elsewhere := func() string { return rows[rand.IntN(len(rows))] }
-	_, err = sellers[0].Do(b.Context(), "POOL.SET", "{hot}pool", "100000000")
+	_, err = sellers[0]("POOL.SET", "{hot}pool", "100000000")
 	devtest.Must(b, err)
 	var others rush
 	var beside sync.WaitGroup
@@ -123,17 +131,59 @@ func capLinks(b *testing.B, nodes, megabytes int) func(*devcluster.Node, *exec.C
 	}
 }
 
-type sellers []*client.Client
+// Each of the sellers sends a command, and waits for its reply.
+type sellers []func(words ...string) (any, error)
 
-func dialSellers(b *testing.B, cluster *devcluster.Cluster, count int) sellers {
-	all := make(sellers, count)
-	for i := range all {
+func dialSellers(b *testing.B, cluster *devcluster.Cluster, count int) (all sellers) {
+	for range count {
 		c, err := client.Dial(b.Context(), client.Options{Addrs: cluster.Address()})
 		devtest.Must(b, err)
 		b.Cleanup(func() { c.Close() })
-		all[i] = c
+		all = append(all, func(words ...string) (any, error) { return c.Do(b.Context(), words...) })
 	}
 	return all
+}
+
+// pipelineSellers gives each a gateway, and one connection for all its callers.
+func pipelineSellers(b *testing.B, cluster *devcluster.Cluster, count int) (all sellers) {
+	for range count {
+		socket, err := net.Dial("tcp", devtest.Gateway(b, cluster).Addr)
+		devtest.Must(b, err)
+		var sending sync.Mutex
+		awaited := make(chan chan any, 1<<20)
+		b.Cleanup(func() { socket.Close(); close(awaited) })
+		go func() {
+			in := bufio.NewReader(socket)
+			for caller := range awaited {
+				reply, _ := workload.ReadReply(in)
+				caller <- reply
+			}
+		}()
+		all = append(all, func(words ...string) (any, error) {
+			answer := make(chan any, 1)
+			sending.Lock()
+			awaited <- answer
+			socket.Write(request(words...))
+			sending.Unlock()
+			reply := <-answer
+			if refusal, failed := reply.(client.ServerError); failed && refusal.Code() == "NOTAPPLIED" {
+				return nil, errors.Join(client.ErrNotApplied, refusal)
+			} else if failed {
+				return nil, refusal
+			}
+			return reply, nil
+		})
+	}
+	return all
+}
+
+// submit returns an error unless a basket applies.
+func submit(send func(...string) (any, error), words []string) error {
+	reply, err := send(words...)
+	if numbers, _ := reply.([]any); err == nil && (len(numbers) == 0 || numbers[0] != int64(1)) {
+		return fmt.Errorf("the reply is %v", reply)
+	}
+	return err
 }
 
 // A rush is what became of each order, in the order of their times.
@@ -160,10 +210,10 @@ func (all sellers) offer(b *testing.B, name string, perSecond int, lasting time.
 		fans.Go(func() {
 			c, o, fan, asked := all[i%len(all)], &r.orders[i], fmt.Sprint(name, i), time.Now()
 			hold, pay := orderOf(fan, tag, pools)
-			_, o.held = c.Submit(b.Context(), client.Request{Key: tag() + "hold:" + fan}, hold)
+			o.held = submit(c, hold)
 			if o.took = time.Since(asked).Seconds() * 1000; o.held == nil {
 				time.Sleep(500 * time.Millisecond)
-				_, o.paid = c.Submit(b.Context(), client.Request{Key: tag() + "pay:" + fan}, pay)
+				o.paid = submit(c, pay)
 			}
 		})
 	}
@@ -172,19 +222,18 @@ func (all sellers) offer(b *testing.B, name string, perSecond int, lasting time.
 }
 
 // orderOf returns a hold of three seats that nobody else wants, and its payment.
-func orderOf(fan string, tag func() string, pools []string) (hold, pay *client.Basket) {
-	hold, pay = new(client.Basket), new(client.Basket)
+func orderOf(fan string, tag func() string, pools []string) (hold, pay []string) {
+	hold, pay = []string{"CAS.DO", tag() + "hold:" + fan}, []string{"CAS.DO", tag() + "pay:" + fan}
 	for i := range 3 {
 		seat := fmt.Sprintf("%s%s.%d", tag(), fan, i)
-		hold.IfVersion(seat, 0).Set(seat, []byte("held"), time.Minute)
-		pay.IfEqual(seat, []byte("held")).Set(seat, []byte("sold"), 0)
+		hold = append(hold, "IFVER", seat, "0", "SET", seat, "held", "PX", "60000")
+		pay = append(pay, "IFEQ", seat, "held", "SET", seat, "sold")
 	}
 	limit := tag() + fan + "limit"
-	hold.Take(client.Claim{Pool: limit, Key: limit + ":claim", Amount: 3, Of: 6, TTL: time.Minute})
-	pay.Persist(limit + ":claim")
+	hold, pay = append(hold, "TAKE", limit, limit+":claim", "3", "OF", "6", "PX", "60000"), append(pay, "PERSIST", limit+":claim")
 	for _, pool := range pools {
-		hold.Take(client.Claim{Pool: pool, Key: pool + fan, Amount: 3, TTL: time.Minute})
-		pay.Persist(pool + fan)
+		claim := pool + fan + strings.Repeat("-", 900)
+		hold, pay = append(hold, "TAKE", pool, claim, "3", "PX", "60000"), append(pay, "PERSIST", claim)
 	}
 	return hold, pay
 }

@@ -84,7 +84,7 @@ func requestsOfEachKind(ctx context.Context, c *client.Client, n int) map[string
 		"hold": do("CAS.SET", fmt.Sprint("seat", n), "0", "held", "PX", "60000"),
 		"order": func() error {
 			hold, _ := orderOf(fmt.Sprint("fan", n), anyRow, nil)
-			_, err := c.Submit(ctx, client.Request{Key: fmt.Sprint("order", n)}, hold)
+			_, err := c.Do(ctx, hold...)
 			return err
 		},
 	}

@@ -11,10 +11,12 @@
 | Move once, and remember that the heir did no better | Not built. It costs a handover at the worst moment of every large sale. |
 | **Try the neighbours' own links** | Kept. |
 
-**The fix.** A node counts the writes that each neighbour sends it. If one sends twice as much as is usual, and over 400 kB a second in all, its lag and its losses do not count at first. If it does lag, the node sends the others 40 ms' worth of as much in padding, just before its usual pings, and times those. The lag counts after all if its own link is half as fast again. A leader that is busy in this sense is not challenged either, as long as it gets on. The padding is an ordinary probe, so 0.5.0 reads it.
+**The fix.** A node counts the writes that each neighbour sends it. If one sends twice as much as is usual, and over 400 kB a second in all, its lag and its losses do not count at first. If it does lag, the node sends the others 60 ms' worth of as much in padding, just before its usual pings, and times those. The lag counts after all if its own link is twice as fast. A leader that is busy in this sense is not challenged either, as long as it gets on. The padding is an ordinary probe, so 0.5.0 reads it.
 
 **The tests.** `sim.TestOverloadSetsNoSoundNodeAside` and `TestAHotPoolsLeaderStaysThoughItsLinkIsFull` were known failures, and keep their loads. `TestSendingMuchExcusesNoFaultOfTheLeadersOwn` has such a leader go within 3 s for five kinds of fault.
 
-**What it costs.** A trial takes up a follower's link for at most 40 ms, and soon comes only once in 5.6 s. A leader that uses over two thirds of what its neighbours' links can carry is not set aside for any lag, though it still gives way if it is stuck.
+**What went wrong first.** On real links the leader was still set aside in three runs of four. A ping with no echo passed for the trial's, the last of three neighbours was not waited for, and the link let a third of a short trial through at once.
+
+**What it costs.** A trial takes up a follower's link for at most 60 ms, and soon comes only once in 5.6 s. A leader that uses over half of what its neighbours' links can carry is not set aside for any lag, though it still gives way if it is stuck.
 
 **What is still open.** A node's syncs count as before, so disks that are full of writes can still set a sound node aside. The simulator's syncs do not slow down under load, so no test shows that.

@@ -26,7 +26,7 @@ var progressBugs = []mutant{
 	{"busy-is-slow", "a leader whose link is full of its own writes is set aside",
 		[]edit{{"protocol/health", "return n.heavy[round]*betterBy > j.link.carries", "return false"}}},
 	{"busy-without-a-trial", "whoever sends much is excused, however much better the others' links are",
-		[]edit{{"protocol/health", "if awaited <= 1 {", "if false {"}}},
+		[]edit{{"protocol/health", "&& 2*l.answers > len(l.padded) {", "&& false {"}}},
 	{"majority-set-aside", "any number of nodes may be set aside",
 		[]edit{{"protocol/core", "|| m.crowded()", ""}}},
 	{"accused-sets-the-norm", "one slow node raises the norm, and hides the next",

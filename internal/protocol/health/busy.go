@@ -17,8 +17,9 @@ const (
 	leastBusy = 400 << 10
 	// usualFollowers is how many nodes a leader is taken to send what it sends to this one.
 	usualFollowers = 4
-	// A trial has trialLength of the sender's bytes, up to mostTrialBytes. This node must be able to send betterBy times as fast.
-	trialLength, mostTrialBytes, betterBy = 40 * time.Millisecond, 2 << 20, 1.5
+	// A trial has trialLength of the sender's bytes, up to mostTrialBytes. This node must be able to send betterBy times as fast,
+	// since a link may let a short burst through at once.
+	trialLength, mostTrialBytes, betterBy = 60 * time.Millisecond, 2 << 20, 2
 	// Noise can only make a trial seem slow, so they are repeated. The rounds between them double.
 	firstTrialRest, longestTrialRest = 4, 32
 )
@@ -30,9 +31,16 @@ type ownLink struct {
 	// wanted is the rate that the round's trial is to match, or zero. The next may be in restLeft rounds.
 	wanted         float64
 	rest, restLeft int
-	// The last trial had so many bytes, and was followed by pings at triedAt.
-	triedBytes int
-	triedAt    mono.Time
+	trial
+}
+
+// A trial is padding for some neighbours, and the pings that have followed it. So many of those have come back, the slowest after took.
+type trial struct {
+	padded    []*neighbour
+	bytesEach int
+	at        mono.Time
+	answers   int
+	took      time.Duration
 }
 
 // noteSenders ends a round of some length. It records what each neighbour sends, unless that is no more than is usual.
@@ -46,9 +54,11 @@ func (j *Judge) noteSenders(length time.Duration) {
 			n.heavy[0] = 0
 		}
 	}
-	if l := &j.link; l.restLeft > -longestTrialRest {
-		l.restLeft--
-	} else {
+	l := &j.link
+	// A ping waits for up to a round to be sent back, and now and then one never is.
+	if l.restLeft--; l.restLeft == l.rest-2 && 2*l.answers > len(l.padded) {
+		l.carries = float64(l.answers*l.bytesEach) / l.took.Seconds()
+	} else if l.restLeft < -longestTrialRest {
 		*l = ownLink{}
 	}
 }
@@ -85,31 +95,17 @@ func (j *Judge) Trial(now mono.Time, pad func(to quorum.NodeID, bytes int)) {
 	}
 	others := slices.DeleteFunc(slices.Clone(j.neighbours), func(n *neighbour) bool { return n.heavy[0] > 0 || n.accused })
 	others = others[:min(len(others), usualFollowers)]
-	l.triedBytes, l.triedAt = min(int(l.wanted*trialLength.Seconds()), mostTrialBytes), now
+	l.trial = trial{padded: others, at: now, bytesEach: min(int(l.wanted*trialLength.Seconds()), mostTrialBytes) / max(len(others), 1)}
 	l.wanted, l.rest = 0, min(max(2*l.rest, firstTrialRest), longestTrialRest)
 	l.restLeft = l.rest
-	for _, n := range j.neighbours {
-		if n.padded, n.trial = slices.Contains(others, n), 0; n.padded {
-			pad(n.id, l.triedBytes/len(others))
-		}
+	for _, n := range l.padded {
+		pad(n.id, l.bytesEach)
 	}
 }
 
-// noteTrial takes in the round trip of a ping, less the distance. The link may have served the neighbours in turn, so a
-// trial has taken as long as all but the slowest.
-func (j *Judge) noteTrial(n *neighbour, s Stamp, trip time.Duration) {
-	if !n.padded || s.Echo != j.link.triedAt {
-		return
-	}
-	n.trial = max(trip, time.Microsecond)
-	awaited := 0
-	var took time.Duration
-	for _, other := range j.neighbours {
-		if took = max(took, other.trial); other.padded && other.trial == 0 {
-			awaited++
-		}
-	}
-	if awaited <= 1 {
-		j.link.carries, j.link.triedAt = float64(j.link.triedBytes)/took.Seconds(), 0
+// note takes in the round trip of a ping, less the distance.
+func (t *trial) note(n *neighbour, s Stamp, trip time.Duration) {
+	if s.Echo == t.at && slices.Contains(t.padded, n) {
+		t.answers, t.took = t.answers+1, max(t.took, trip, time.Microsecond)
 	}
 }

@@ -105,9 +105,6 @@ type neighbour struct {
 	accused bool
 	// heavy is how many bytes a second it has sent to all its followers, in the rounds in which that stood out.
 	heavy window
-	// padded is set if it was in the last trial, and trial is how long its part of that took, once that is known.
-	padded bool
-	trial  time.Duration
 }
 
 // window has one measure of a neighbour for each of the last rounds, the latest first.
@@ -182,7 +179,7 @@ func (j *Judge) ReceivePing(now mono.Time, from quorum.NodeID, s Stamp) time.Dur
 		if s.Echo != 0 {
 			n.pingedAt = now
 		}
-		j.noteTrial(n, s, j.time(now, n, &n.data, s, gap))
+		j.link.note(n, s, j.time(now, n, &n.data, s, gap))
 	}
 	return s.trip(now, gap)
 }

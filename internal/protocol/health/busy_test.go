@@ -1,0 +1,41 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/quorum"
+)
+
+// hotFleet has node 4 send 20 MB a second.
+type hotFleet struct{ soundFleet }
+
+func (hotFleet) BytesFrom(id quorum.NodeID) int { return map[bool]int{true: 875_000}[id == 4] }
+
+// The judge's link lets a burst through, and then serves its neighbours in turn. Their rounds are not in step with its own, so some pings echo nothing.
+func TestOnlyAClearlyBetterLinkAccusesALeaderThatSendsMuch(t *testing.T) {
+	const burst = 256 << 10
+	for bytesPerSecond, accused := range map[int]bool{20e6: false, 25e6: false, 60e6: true} {
+		j, now, ever := NewJudge(350*ms, hotFleet{}), mono.Time(time.Hour), false
+		for round := range 200 {
+			queued, behind := -burst, map[quorum.NodeID]time.Duration{4: 80 * ms * time.Duration(min(round, 1))}
+			j.Trial(now, func(to quorum.NodeID, bytes int) {
+				queued += bytes
+				behind[to] = time.Duration(max(queued, 0)) * time.Second / time.Duration(bytesPerSecond)
+			})
+			for id := quorum.NodeID(1); id <= 4; id++ {
+				at := now.Add(ms + behind[id])
+				j.ReceiveNote(at, id, Note{Stamp: Stamp{Sent: at, Echo: at.Add(-ms)}})
+				j.ReceivePing(at, id, Stamp{Sent: at, Echo: now})
+				j.ReceivePing(at, id, Stamp{Sent: at})
+			}
+			now = now.Add(175 * ms)
+			j.EndRound(now, 0, 0)
+			ever = ever || j.Opinions().Note(4).Accuses
+		}
+		if ever != accused {
+			t.Errorf("with a link of %d bytes a second, accused is %t", bytesPerSecond, ever)
+		}
+	}
+}

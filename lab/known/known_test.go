@@ -43,7 +43,7 @@ func TestKnownF50(t *testing.T) { show(t) }
 func TestKnownF51(t *testing.T) { show(t) }
 func TestKnownF52(t *testing.T) { show(t) }
 func TestKnownF54(t *testing.T) { show(t) }
-func TestKnownF55(t *testing.T) { show(t) }
+func TestKnownF55(t *testing.T) { show(t, "KIND=take") }
 func TestKnownF56(t *testing.T) { show(t) }
 func TestKnownF57(t *testing.T) { show(t) }
 func TestKnownF73(t *testing.T) { show(t) }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/protocol/table"
+	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 func TestAFullClusterGivesKeysTimersAcrossSlots(t *testing.T) {
@@ -102,6 +104,37 @@ func TestEveryClaimOfAFullClusterCanBePaidAndLeavesItNoFuller(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAClaimShrinksOnAFullClusterThoughItsPoolHasBeenRaised(t *testing.T) {
+	t.Parallel()
+	for _, spans := range []bool{false, true} {
+		onStage(t, 3, 3, func(s *story, cast []*node) {
+			pool := "{b}" + strings.Repeat("p", table.ShortValueBytes)
+			s.exchange("POOL.SET " + pool + " 60")
+			s.require(s.applies(spans, "sale", "SET {b}order sold TAKE "+pool+" {b}claim 4"), "the sale is refused")
+			s.exchange("POOL.SET " + pool + " 10000")
+			giveRoom(room.Full, cast...)
+			defer giveRoom(room.Plenty, cast...)
+			s.pass(s.lease)
+			s.require(s.applies(spans, "refund", "IFEQ {b}order sold RESIZE {b}claim 3"), "the refund is refused")
+		})
+	}
+}
+
+// A claim can shrink once for each unit, so its hold cannot have paid for all those replies.
+func TestKnownF55AClaimCannotShrinkOnceItsClientHasSpentTheReserve(t *testing.T) {
+	t.Parallel()
+	var failure error
+	p := calm(4, 1)
+	p.memoryLimit = 1 << 20
+	onStageWith(t, p, 3, func(s *story, _ []*node) {
+		s.require(s.applies(false, "hold", "SET {b}order held TAKE {b}pool {b}claim 4 OF 9 PX 3600000"), "the hold is refused")
+		if s.spendReserve(false); !s.applies(false, fmt.Sprintf("%0300d", -1), "IFEQ {b}order held RESIZE {b}claim 3") {
+			failure = errors.New("it finds no room for its reply")
+		}
+	})
+	knownbug.Expect(t, "F55", failure)
 }
 
 func TestAClientWhoseRepliesPileUpIsRefusedHoldsAndNeverConfirms(t *testing.T) {

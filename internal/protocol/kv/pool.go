@@ -187,12 +187,14 @@ func (w Writer) Resize(key []byte, amount int64, limit basket.Limit) bool {
 		ps.replace(old, e)
 	case !p.open(ps.Txn, c.Pool):
 	default:
+		asTaken := pool{key: p.key, capacity: p.capacity}
 		if amount < c.Amount {
 			note(&ps.limits, key, math.MaxInt64)
+			asTaken.capacity = c.Capacity // A higher one could make it longer, which a full cluster refuses.
 		} else if _, granted := p.grant(key, amount-c.Amount, limit); !granted {
 			return false
 		}
-		e.Value, p.version = p.claimFor(amount), ps.Version()
+		e.Value, p.version = asTaken.claimFor(amount), ps.Version()
 		p.save()
 		ps.replace(old, e)
 	}

@@ -117,7 +117,7 @@ func TestAClaimShrinksOnAFullClusterThoughItsPoolHasBeenRaised(t *testing.T) {
 			giveRoom(room.Full, cast...)
 			defer giveRoom(room.Plenty, cast...)
 			s.pass(s.lease)
-			s.require(s.applies(spans, "refund", "IFEQ {b}order sold RESIZE {b}claim 3"), "the refund is refused")
+			s.require(s.applies(spans, "refund", "IFEQ {b}order sold SET {b}order less RESIZE {b}claim 3"), "the refund is refused")
 		})
 	}
 }
@@ -129,8 +129,9 @@ func TestKnownF55AClaimCannotShrinkOnceItsClientHasSpentTheReserve(t *testing.T)
 	p := calm(4, 1)
 	p.memoryLimit = 1 << 20
 	onStageWith(t, p, 3, func(s *story, _ []*node) {
-		s.require(s.applies(false, "hold", "SET {b}order held TAKE {b}pool {b}claim 4 OF 9 PX 3600000"), "the hold is refused")
-		if s.spendReserve(false); !s.applies(false, fmt.Sprintf("%0300d", -1), "IFEQ {b}order held RESIZE {b}claim 3") {
+		s.require(s.applies(false, "hold", "SET {b}order held TAKE {b}pool {b}claim 5 OF 9 PX 3600000"), "the hold is refused")
+		s.require(s.applies(false, "first", "IFEQ {b}order held SET {b}order held RESIZE {b}claim 4"), "it cannot shrink even with room")
+		if s.spendReserve(false); !s.applies(false, fmt.Sprintf("%0300d", -1), "IFEQ {b}order held SET {b}order less RESIZE {b}claim 3") {
 			failure = errors.New("it finds no room for its reply")
 		}
 	})

@@ -60,7 +60,7 @@ func TestAMemberUnderRepairGetsABusyPoolsWritesWhole(t *testing.T) {
 func TestNoWriteIsPackedBeforeAnUpgradeIsFinalized(t *testing.T) {
 	t.Parallel()
 	onStageWith(t, upgrading(calm(4, 1)), 3, func(s *story, _ []*node) {
-		for i := range 3 {
+		for i := range 30 {
 			s.utter(kv.Pass{}, wordsOf(fmt.Sprintf("POOL.SET {b}pool %d", i)))
 		}
 		s.pass(10 * ms)

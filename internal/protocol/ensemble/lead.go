@@ -48,6 +48,7 @@ type leadership struct {
 	worriedAt mono.Time
 	// advancedAt is when a write was last committed, or a follower's repair last got further.
 	advancedAt mono.Time
+	lap        lap
 	waiters    []waiter
 	answered   table.Seq // no waiter is at or below this
 	// feed is nil unless somebody has lately watched or awaited the ensemble's keys.
@@ -285,8 +286,7 @@ func (l *leadership) replicate(changes []table.Entry) {
 	p.Watchdog.largestWrite = max(p.Watchdog.largestWrite, bytes)
 	l.remember(m.Seq, bytes, changes)
 	p.draftAlong(changes...)
-	// Packing costs processor time, and only a busy ensemble can fill its leader's link.
-	if l.committed < p.Mark.Seq && env.Gate.InUse() >= compat.V4 {
+	if l.lap.isHotAt(m.Seq, env.Now) && env.Gate.InUse() >= compat.V4 {
 		env.packing.Pack(&p.Keys, &m.Write, changes, m.Seq)
 	}
 	m.Write.Make(&p.Keys, changes)

@@ -1,6 +1,8 @@
 package ensemble
 
 import (
+	"time"
+
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
@@ -95,6 +97,23 @@ func (m *AckMessage) Signer(from quorum.NodeID) Signer {
 func (m *Message) ack() *AckMessage {
 	return &AckMessage{Ensemble: m.Ensemble, View: m.View.Version, Epoch: m.Epoch,
 		Round: m.Round, Seq: m.Seq, Boot: m.Boot, Proven: m.Proven, Count: m.Count}
+}
+
+// A lap is a few writes of one leader. Packing costs processor time, and only a hot ensemble can fill its leader's link.
+// So writes are packed only if the last lap was quick.
+type lap struct {
+	began mono.Time
+	quick bool
+}
+
+const lapWrites, quickLap = 8, 40 * time.Millisecond
+
+// isHotAt must be told of each write.
+func (l *lap) isHotAt(seq table.Seq, now mono.Time) bool {
+	if seq%lapWrites == 0 {
+		l.quick, l.began = now.Sub(l.began) < quickLap, now
+	}
+	return l.quick
 }
 
 // ReceiveWrite is Receive for a write.

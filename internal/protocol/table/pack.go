@@ -235,8 +235,10 @@ func (u *Packing) Unpack(t *Table, w *Write, seq Seq) bool {
 		if r.Require(e.Version < guardedBit && e.Fits()); r.Err() != nil {
 			break
 		}
-		if !old.Deletes() {
+		if old.isLarge() {
 			difference -= t.digestOfKey(old.Key, old.hash)
+		} else if !old.Deletes() {
+			difference -= t.hasher.digest(old, old.hash)
 		}
 		digest += difference
 		made.records, made.notes = e.AppendRecord(made.records), appendNote(made.notes, old.hash, difference)

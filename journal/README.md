@@ -72,6 +72,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [F45](f45-pending-entries-stalled-a-node.md), [F46 and F67](f46-fetches-without-a-bound.md), [F75](f75-sure-questions-waited.md) | what a feed's readers cost a node and a gateway, and reads over slow links |
 | [F241](f241-a-claim-reserved-nothing.md) | payments for standing room got `OOM` on a full cluster |
 | [F55](f55-a-shrinking-claim-grew.md) | a partial refund got `OOM` on a full cluster (partly open) |
+| [F74](f74-a-new-group-met-a-trim.md) | a group that started at `0` got a gap at once (partly open) |
 | [K18](k18-entries-of-unknown-age.md) | entries whose times were wrong were trimmed early, or never |
 | [answers-that-cannot-be-exact](answers-that-cannot-be-exact.md) | why G2, G18, K19, K20 and parts of K21 stay open |
 | [F201 and F202](f201-counts-and-refunds-in-a-vote.md) | large releases and partial refunds were refused at `--max-writes` |

@@ -47,7 +47,6 @@ func TestKnownF55(t *testing.T) { show(t, "KIND=take") }
 func TestKnownF56(t *testing.T) { show(t) }
 func TestKnownF57(t *testing.T) { show(t) }
 func TestKnownF73(t *testing.T) { show(t) }
-func TestKnownF74(t *testing.T) { show(t) }
 func TestKnownF77(t *testing.T) { show(t) }
 func TestKnownF78(t *testing.T) { show(t) }
 func TestKnownF79(t *testing.T) { show(t) }

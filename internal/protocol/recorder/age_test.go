@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/compat"
+	"github.com/brightgate/tutti/internal/protocol/feed"
 	"github.com/brightgate/tutti/internal/protocol/table"
 	"github.com/brightgate/tutti/lab/knownbug"
 )
@@ -77,4 +78,51 @@ func TestKnownK18ClocksThatWereOnceAheadMisdateLaterEntries(t *testing.T) {
 		failure = fmt.Errorf("an entry that was made by right clocks is dated %d ms ahead", ahead)
 	}
 	knownbug.Expect(t, "K18", failure)
+}
+
+// minutesWithATrim counts those in the second hour of a feed whose sixty ensembles each get an entry every ten minutes.
+func minutesWithATrim() (count int) {
+	all, kept := make([]*leader, 60), make([]int, 60)
+	for i := range all {
+		all[i] = newLeader()
+	}
+	for minute := range 130 {
+		trims := false
+		for i, l := range all {
+			if minute%10 == i%10 {
+				l.set("seat", "sold")
+				kept[i]++
+			}
+			left := len(l.keptAfter(time.Minute))
+			trims, kept[i] = trims || left < kept[i], left
+		}
+		if trims && minute >= 70 {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAllEnsemblesAreTrimmedForAgeTogether(t *testing.T) {
+	if count := minutesWithATrim(); count != trimParts {
+		t.Errorf("some ensemble is trimmed in %d minutes of an hour", count)
+	}
+}
+
+// A new group starts at the oldest entry in each minute, and is due to read that in the next.
+func TestKnownF74ATrimMayComeJustAfterAGroupHasStarted(t *testing.T) {
+	l := newLeader()
+	l.set("seat", "sold")
+	var failure error
+	for minute := 0; minute < 120 && len(l.read(0)) > 0; minute++ {
+		l.run(stepOf(feed.Order{Verb: feed.Destroy}))
+		l.run(stepOf(feed.Order{Verb: feed.Create}))
+		look := stepOf(feed.Order{Verb: feed.Look, Cursors: []feed.Cursor{{}}})
+		l.keptAfter(time.Minute)
+		l.run(look)
+		if shelf, _ := shelfIn(&l.keys, seats.ID); look.Result.Cursors[0].Unacknowledged < shelf.First {
+			failure = fmt.Errorf("the group that starts in minute %d has a gap in the next", minute)
+		}
+	}
+	knownbug.Expect(t, "F74", failure)
 }

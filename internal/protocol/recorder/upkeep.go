@@ -110,7 +110,10 @@ func (s *Survey) Chores(now table.Wall, asked []Trim) (_ []Chore, pleas map[quor
 	}
 	chores, pleas := s.chores, map[quorum.NodeID][]Trim{}
 	for i, f := range s.Feeds {
-		keep, cutoff := uint64(f.Keep.Milliseconds()), uint64(0)
+		keep, present, cutoff := uint64(f.Keep.Milliseconds()), milliseconds(now), uint64(0)
+		// All ensembles are trimmed for age together, so that a group which starts at their oldest entries has time to read those.
+		tooOld := max(present, keep) - keep
+		tooOld -= tooOld % max(keep/trimParts, 1)
 		if BytesSince(s.Stocks[i], 0) > f.MaxMemory {
 			cutoff = cutoffFor(s.Stocks[i], trimmedSize(&f))
 		}
@@ -126,13 +129,12 @@ func (s *Survey) Chores(now table.Wall, asked []Trim) (_ []Chore, pleas map[quor
 			if stock.Serves && others[t.Ensemble].Before > t.Before {
 				t = others[t.Ensemble]
 			}
-			agesFrom, present := stock.agesFrom(stock.First, stock.Oldest), milliseconds(now)
-			isOld := stock.Serves && agesFrom+keep+keep/trimParts < present
+			agesFrom := stock.agesFrom(stock.First, stock.Oldest)
 			isUndated := agesFrom > present+keep/trimParts || stock.doubt.to > stock.First && stock.doubt.by == 0
 			switch {
 			case stock.First == stock.Next:
-			case isOld && (t.Before+keep <= present || stock.Oldest >= t.Before):
-				t.Before, t.Leaves = present-keep, 0
+			case stock.Serves && agesFrom < tooOld && (t.Before <= tooOld || stock.Oldest >= t.Before):
+				t.Before, t.Leaves = tooOld, 0
 				chores = append(chores, Chore{t.Ensemble, &trimming{Trim: t, byAge: true}, stock.Bytes - stock.BytesSince(t.Before)})
 			case stock.Oldest >= t.Before:
 				if stock.Serves && isUndated && now != 0 && s.settings.Version >= compat.V4 {

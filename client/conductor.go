@@ -80,6 +80,7 @@ func (d *conductor) start(b *batch) {
 	rand.Read(seed[:])
 	r := d.call.named.request
 	r.Plenty, r.Ensembles, r.LastLoss = &b.client.conductors.plenty, len(*b.client.routes.Load()), b.client.home.lastLoss()
+	r.MayBeLate = b.client.conductors.mayBeLate.Load()
 	d.mu.Lock()
 	d.machine = spareMachines.Get().(*basket.Coordinator)
 	d.machine.Reset(r, seed, d.deadline-d.began)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
@@ -18,6 +19,8 @@ type conductors struct {
 	queue   spanQueue
 	plenty  basket.Plenty
 	notices notices
+	// mayBeLate is that of their requests.
+	mayBeLate atomic.Bool
 
 	// mu is taken after a conductor's.
 	mu sync.Mutex

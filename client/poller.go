@@ -7,11 +7,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/wait"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 )
 
 const (
@@ -350,10 +352,19 @@ func (p *poller) askMap(n *node, evenIfSeen bool) *Call {
 		if err == nil {
 			n.poll.etag, p.guide = etag, cmp.Or(p.guide, n)
 			p.client.home.noteMembers(members)
+			p.noteVersion(etag)
 			p.merge(n, offered)
 		}
 		return nil, err
 	}, args...)
+}
+
+// noteVersion reads the cluster's version, which never goes back from 4. The etags of release 0.5 have none.
+func (p *poller) noteVersion(etag string) {
+	_, suffix, _ := strings.Cut(etag, ".")
+	if version, _ := strconv.Atoi(suffix); version >= int(compat.V4) {
+		p.client.conductors.mayBeLate.Store(true)
+	}
 }
 
 // merge adopts the routes with a higher epoch. That ignores a node that has just woken with an old

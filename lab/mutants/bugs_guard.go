@@ -17,7 +17,7 @@ var guardBugs = []mutant{
 	{"guard-not-set-across-slots", "a basket across slots leaves its keys unguarded",
 		[]edit{{"protocol/basket", "t.Guards)", "false)"}}},
 	{"guard-passed-across-slots", "a request across slots counts as conditional although no slot has found it so",
-		[]edit{{"protocol/basket", "!p.marked || p.vote.Conditional", "true"}}},
+		[]edit{{"protocol/basket", "return p.marked && p.vote.Conditional", "return true"}}},
 	{"guard-passed-by-amount", "IFEQ on a claim counts as a condition, so a late release undoes its sale",
 		[]edit{{"protocol/kv", "e.Form() == table.ClaimForm { return Blind }", "e.Form() == table.ClaimForm { return Conditional }"}}},
 	{"guard-lost-in-marks", "the guard is not encoded, so marks, repairs and backups lose it",

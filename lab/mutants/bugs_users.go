@@ -25,7 +25,7 @@ var userBugs = []mutant{
 	{"quota-refuses-a-paid-part", "a user at its limit cannot use the room that its hold has reserved in another slot",
 		[]edit{{"protocol/ensemble", "tx.Decides() || tx.IsPaidFor()", "tx.Decides()"}}},
 	{"quota-passed-by-locks", "a user at its limit grows by parts that are locked at their home",
-		[]edit{{"protocol/marks", "ps.Pass.Cramped ||", ""}}},
+		[]edit{{"protocol/kv", "tx.Pass.Cramped ||", ""}}},
 	{"quota-refuses-a-release", "a user who writes too much cannot end a hold across slots",
 		[]edit{{"protocol/participant", "tx.NoteEffect(d.Effect)", ""}}},
 	{"quota-lifted-by-a-cancel", "a cancel lets the other writes of its transaction pass their limit",

@@ -37,7 +37,7 @@ var catalog = slices.Concat(
 	cancelBugs,
 	basketBugs,
 	ticketBugs,
-	marketBugs, queueBugs,
+	marketBugs, queueBugs, lateBugs,
 	orderBugs,
 	interpreterBugs,
 	scriptBugs,

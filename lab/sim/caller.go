@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/client"
+	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/mux"
 	"github.com/brightgate/tutti/internal/protocol/quorum"
@@ -34,6 +36,8 @@ type caller struct {
 	plenty   basket.Plenty
 	// patience, unless zero, is how long it waits for each reply.
 	patience time.Duration
+	// preparesAll is set if no part of its requests is late, as in release 0.5.
+	preparesAll bool
 }
 
 type mishap string
@@ -191,6 +195,7 @@ type coordination struct {
 	*caller
 	machine         *basket.Coordinator
 	several         basket.Several
+	request         []byte
 	began, deadline time.Duration
 	// done is nil once it has been called.
 	done    func(any, error)
@@ -231,9 +236,10 @@ func (c *caller) conduct(request *basket.Request, several basket.Several, timeou
 	w := c.w
 	request.Room, request.Plenty = basket.MaxRoom, &c.plenty
 	request.Ensembles, request.LastLoss = w.ensembles, c.pass.Generation
+	request.MayBeLate = !c.preparesAll && w.latest.Cluster.Version >= compat.V4
 	var seed [16]byte
 	binary.BigEndian.PutUint64(seed[8:], w.rand.Uint64())
-	co := &coordination{caller: c, machine: basket.NewCoordinator(request, seed, timeout), several: several, began: w.now, deadline: w.now + timeout, done: done}
+	co := &coordination{caller: c, machine: basket.NewCoordinator(request, seed, timeout), several: several, request: request.Key, began: w.now, deadline: w.now + timeout, done: done}
 	co.proceed(co.machine.Start())
 	w.after(basket.RenewEvery, co.renew)
 	return co
@@ -327,6 +333,9 @@ func (co *coordination) take(step basket.Step, pause time.Duration) {
 		default:
 			w.require(isString, "%s is answered %v, %v", step.Args[0], answer, err)
 		}
+		if isString && step.Decides && len(step.Args) > 3 {
+			w.noteLateRuling(body, step.Slot != slot.Of(co.request))
+		}
 		co.underWay++
 		w.after(max(co.thawsAt-w.now, 0), func() {
 			if co.underWay--; !co.dead {
@@ -334,4 +343,17 @@ func (co *coordination) take(step basket.Step, pause time.Duration) {
 			}
 		})
 	})
+}
+
+// noteLateRuling counts the answers to decisions that have a late part.
+func (w *world) noteLateRuling(body string, away bool) {
+	r := codec.NewReader([]byte(body))
+	what, named := map[basket.Standing]string{basket.Accepted: "commits", basket.Superseded: "is refused", basket.Declined: "is refused"}[basket.ReadRuling(&r).Standing]
+	if !named {
+		what = "is turned down"
+	}
+	if away {
+		what += ", with its reply away"
+	}
+	w.reach("late part " + what)
 }

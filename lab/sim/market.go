@@ -54,7 +54,7 @@ func (w *world) marketOf(seed uint64) *market {
 }
 
 func (m *market) newCaller() *caller {
-	c := &caller{w: m.w, pass: replaying}
+	c := &caller{w: m.w, pass: replaying, preparesAll: len(m.callers)%4 == 2}
 	m.callers = append(m.callers, c)
 	c.pass.Connection = uint32(len(m.callers))
 	return c
@@ -90,15 +90,18 @@ func (m *market) admit() {
 		w.every(w.storm/4, m.guard)
 	}
 	odds := pick(w.rand, 0, 0.01, 0.05)
+	mishaps := func() mishap {
+		if !m.open || !w.chance(odds) {
+			return noMishap
+		}
+		return pick(w.rand, dies, dies, freezes, isLeft, isLeft, sendsLate)
+	}
+	if w.chance(0.5) {
+		w.every(w.storm/4, func() { m.sellOut(mishaps) })
+	}
 	for range pick(w.rand, 2, 4, 6) {
 		c := m.newCaller()
-		c.pass.Waits = w.chance(0.2)
-		c.mishap = func() mishap {
-			if !m.open || !w.chance(odds) {
-				return noMishap
-			}
-			return pick(w.rand, dies, dies, freezes, isLeft, isLeft, sendsLate)
-		}
+		c.pass.Waits, c.mishap = w.chance(0.2), mishaps
 		var resume func() (struct{}, bool)
 		resume, dismiss := iter.Pull(func(wait func(struct{}) bool) {
 			m.shopper(c, func() { resume() }, func() bool { return wait(struct{}{}) }).Shop()
@@ -125,6 +128,38 @@ func (m *market) crowd() {
 			}
 		})
 	}
+}
+
+// sellOut has a crowd race for the few units of a new pool, so that many find them gone only when they are to be decided. Winners
+// confirm or release at once. Each fan then sends her request again, or cancels it.
+func (m *market) sellOut(mishaps func() mishap) {
+	w, timeout := m.w, m.w.leases(2)+m.w.roundTrips(8)
+	callers, from := []*caller{m.newCaller(), m.newCaller()}, history.Taking{Pool: m.Key(0, m.Unique("floor"))}
+	send := func(done func(), keys ...history.Access) {
+		c, command := pick(w.rand, callers...), workload.Basket(m.RequestBeside(m.Key(w.rand.IntN(3), "")), keys...)
+		again := func() { m.record(c, pick(w.rand, command, workload.Cancel(command)), timeout, func(*history.Op) {}) }
+		c.mishap = mishaps
+		w.after(w.upTo(w.roundTrips(3)), again)
+		m.record(c, command, timeout, func(op *history.Op) {
+			if again(); op.Outcome == history.Done {
+				done()
+			}
+		})
+	}
+	order := func() {
+		seat := workload.HoldFree(m.Key(1, m.Unique("place")), m.Unique("hold"), 0)
+		claim := workload.Claim(from, m.Key(0, m.Unique("claim")), 1+w.rand.IntN(2), w.upTo(m.Hold).Truncate(time.Millisecond)+time.Millisecond)
+		send(func() {
+			end := pick(w.rand, history.Access{Key: claim.Key, IsClaim: true, Then: history.Delete}, history.Access{Key: claim.Key, IsClaim: true, Then: history.Delete},
+				history.Access{Key: claim.Key, If: history.Present, Then: history.Expire, Value: claim.Value, IsClaim: true})
+			send(func() {}, history.Access{Key: seat.Key, If: history.ValueIs, IfValue: seat.Value, Then: history.Delete}, end)
+		}, seat, claim)
+	}
+	m.record(callers[0], workload.Stock(from.Pool, 4), timeout, func(*history.Op) {
+		for range 12 {
+			w.after(w.upTo(w.roundTrips(2)), order)
+		}
+	})
 }
 
 // guard does what `tutti guard` does, to the first page of each ensemble. The history must show nothing of that.

@@ -25,6 +25,9 @@ func TestMarkets(t *testing.T) {
 		"MGET across slots done", "MSETNX across slots refused", "DEL across slots done", "MSET across slots done",
 		"barred DEL not applied", "barred DEL across slots not applied", "barred CAS.DO across slots not applied", "barred ONCE not applied", "earlier sale guarded",
 		"CAS.CANCEL across slots done", "CAS.CANCEL across slots not applied", "CAS.CANCEL done"}
+	for _, fate := range []string{"commits", "is refused", "is turned down"} {
+		wanted = append(wanted, "late part "+fate, "late part "+fate+", with its reply away")
+	}
 	for _, what := range []mishap{dies, freezes, isLeft, sendsLate} {
 		for _, step := range []string{basket.OpenCommand, basket.LookCommand, basket.CheckCommand, basket.PrepareCommand, basket.DecideCommand,
 			basket.CloseCommand, basket.ApplyCommand, basket.ReleaseCommand, basket.ForgetCommand} {

@@ -91,7 +91,7 @@ const (
 
 func (s *story) newCoordinator(line string) *basket.Coordinator {
 	r, _, _ := basket.ParseAny(wordsOf(line))
-	r.Ensembles = s.ensembles
+	r.Ensembles, r.MayBeLate = s.ensembles, s.runsLate
 	var seed [16]byte
 	binary.BigEndian.PutUint64(seed[8:], s.rand.Uint64())
 	return basket.NewCoordinator(r, seed, time.Minute)

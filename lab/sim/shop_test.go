@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/brightgate/tutti/internal/admin"
-	"github.com/brightgate/tutti/lab/knownbug"
 )
 
 var shopRate = flag.Int("shop-rate", 4000, "orders a second in TestAShopOnOneConnection, whose bounds are for the default")
@@ -28,11 +27,11 @@ func TestAShopOnOneConnection(t *testing.T) {
 		shop := &shop{pipeline: &pipeline{story: s, caller: &caller{w: s.world, pass: replaying, findsRoom: true}}}
 		before, after := shop.sell(8000, *shopRate)
 		t.Logf("the p99 is %v before the hottest show sells out, and %v after", before, after)
-		s.require(before < 6*commit && after < 40*commit, "the p99 is %v before the hottest show sells out, and %v after", before, after)
+		s.require(before < 6*commit && after < 6*commit, "the p99 is %v before the hottest show sells out, and %v after", before, after)
 	})
 }
 
-// The losers of a wave wait at their gateway, so their pool's leader often sees no taker. Were it to sweep then, the holds that end
+// Every part is prepared here, as by a gateway of 0.5. The losers of a wave wait at their gateway, so their pool's leader often sees no taker. Were it to sweep then, the holds that end
 // would come back one by one, and each would have all the losers check again. So they would if a page that shows what is left ended them.
 func TestHoldsThatEndComeBackTogetherForOneConnection(t *testing.T) {
 	t.Parallel()
@@ -41,7 +40,7 @@ func TestHoldsThatEndComeBackTogetherForOneConnection(t *testing.T) {
 	p.ensembles, p.syncTime, p.latency, p.lease = 64, commit, ms/4, admin.DefaultLease
 	tell(t, p, func(s *story) {
 		s.settle()
-		shop := &shop{pipeline: &pipeline{story: s, faults: true, caller: &caller{w: s.world, pass: replaying, findsRoom: true, patience: 200 * ms}}}
+		shop := &shop{pipeline: &pipeline{story: s, faults: true, caller: &caller{w: s.world, preparesAll: true, pass: replaying, findsRoom: true, patience: 200 * ms}}}
 		var poll func()
 		poll = func() {
 			if len(shop.orders) < 4800 {
@@ -57,28 +56,30 @@ func TestHoldsThatEndComeBackTogetherForOneConnection(t *testing.T) {
 }
 
 // Three connections share the sale, as after the loss of the nearest zone on the bad day.
-func TestKnownL90PipelinedOrdersFallBehindAtADistantSoldOutPool(t *testing.T) {
+func TestPipelinedOrdersKeepUpAtADistantSoldOutPool(t *testing.T) {
 	t.Parallel()
 	skipInSample(t)
-	var failure error
-	p := calm(3, 3)
-	p.ensembles, p.syncTime, p.latency, p.lease = 64, 60*ms, ms/4, admin.DefaultLease
-	tell(t, p, func(s *story) {
-		s.settle()
-		gateway := &caller{w: s.world, pass: replaying, findsRoom: true, patience: 200 * ms}
-		connect := func() *pipeline { return &pipeline{story: s, faults: true, caller: gateway} }
-		shop := &shop{pipeline: connect(), others: []*pipeline{connect(), connect()}}
-		if _, after := shop.sell(4800, 600); after > 4*p.syncTime {
-			failure = fmt.Errorf("the p99 is %v after the hottest show sells out", after)
-		}
-	})
-	knownbug.Expect(t, "L90", failure)
+	for _, tagged := range []bool{false, true} {
+		p := calm(3, 3)
+		p.ensembles, p.syncTime, p.latency, p.lease = 64, 60*ms, ms/4, admin.DefaultLease
+		tell(t, p, func(s *story) {
+			s.settle()
+			gateway := &caller{w: s.world, pass: replaying, findsRoom: true, patience: 200 * ms}
+			connect := func() *pipeline { return &pipeline{story: s, faults: true, caller: gateway} }
+			shop := &shop{pipeline: connect(), others: []*pipeline{connect(), connect()}, tagged: tagged}
+			before, after := shop.sell(4800, 600)
+			t.Logf("with the pool's tag %v, the p99 is %v before the hottest show sells out, and %v after", tagged, before, after)
+			s.require(after <= 4*p.syncTime, "the p99 is %v after the hottest show sells out", after)
+		})
+	}
 }
 
 type shop struct {
 	*pipeline
 	// others has any further connections, which take turns with that.
 	others []*pipeline
+	// tagged is set if request keys have the tag of their pool.
+	tagged bool
 	// length is for how long orders arrive, and soldOutAt when the first was sent that found too few.
 	length, soldOutAt time.Duration
 	seats             [shows][][3]string
@@ -137,7 +138,11 @@ func (s *shop) order(n, show int) {
 	} else if fate < 0.35 {
 		end = "CAS.DO release# IFEQ $1 # IFEQ $2 # IFEQ $3 # DEL $1 DEL $2 DEL $3 DEL $P# DEL $F#"
 	}
-	fill := strings.NewReplacer("$1", seats[0], "$2", seats[1], "$3", seats[2], "$P", fmt.Sprintf("{s%d}pool", show),
+	tag := ""
+	if s.tagged {
+		tag = fmt.Sprintf("{s%d}", show)
+	}
+	fill := strings.NewReplacer("CAS.DO ", "CAS.DO "+tag, "$1", seats[0], "$2", seats[1], "$3", seats[2], "$P", fmt.Sprintf("{s%d}pool", show),
 		"$F", fmt.Sprintf("{f%d}limit", fan), "$T", fmt.Sprint("PX ", lasts.Milliseconds()), "#", fmt.Sprint(n)).Replace
 	s.send(fill("CAS.DO hold# IFVER $1 0 IFVER $2 0 IFVER $3 0 SET $1 # $T SET $2 # $T SET $3 # $T TAKE $P $P# 1 $T TAKE $F $F# 3 OF 6 $T"), func(o *pipedOrder) {
 		if o.result == "[0 7]" && s.soldOutAt == 0 {

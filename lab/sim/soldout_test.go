@@ -12,6 +12,8 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
+// These callers prepare every part, as a gateway of 0.5 does, or any for an order's second pool. So the pool is undecided.
+
 // A show has sold out, and its seat map is watched. Every 4 ms one hold ends and another is released, and ten orders
 // come for each. However long a commit takes, every order must be answered within a few of them.
 func TestOrdersAtASoldOutShowAreAnsweredWithinAFewCommits(t *testing.T) {
@@ -55,7 +57,7 @@ func TestExchangesDoNotStallASoldOutShow(t *testing.T) {
 // sellAgain returns how long the orders have waited, in ascending order. The pool's ensemble has no seat, but is watched for some.
 // Some of the releases are exchanges, which take their unit again.
 func (s *story) sellAgain(rounds int, gap time.Duration, ordersPerRound, exchanges int) (waits []time.Duration) {
-	c, won := &caller{w: s.world, findsRoom: true, patience: 200 * ms}, 0
+	c, won := &caller{w: s.world, preparesAll: true, findsRoom: true, patience: 200 * ms}, 0
 	send := func(line string, done func(applied bool)) {
 		began := s.now
 		c.do(strings.Fields(line), gatewaysPatience, func(reply any, err error) {
@@ -101,7 +103,7 @@ func TestACrowdAtASoldOutPoolSeldomAsksAgain(t *testing.T) {
 		s.exchange("POOL.SET {b}pool 1")
 		_, holder := s.coordinate("CAS.DO d TAKE {b}pool {b}first 1", upToTheDecision)
 		steps := 0
-		c := &caller{w: s.world, findsRoom: true, mishap: func() mishap { steps++; return noMishap }}
+		c := &caller{w: s.world, preparesAll: true, findsRoom: true, mishap: func() mishap { steps++; return noMishap }}
 		for i := range crowd {
 			c.do(strings.Fields(fmt.Sprintf("CAS.DO {a}r%d TAKE {b}pool {b}new%[1]d 1", i)), gatewaysPatience, func(reply any, err error) {
 				s.require(err == nil && reply.([]any)[0] == int64(0), "order %d gets %v, %v", i, reply, err)
@@ -125,7 +127,7 @@ func TestATakeGetsTheUnitOfAHoldThatWasDueWhenItsRequestCame(t *testing.T) {
 			s.pass(1100 * ms)
 			request, several, _ := basket.ParseAny(wordsOf("CAS.DO {a}r TAKE {b}pool {b}new 1"))
 			request.Waited = waited
-			c := &caller{w: s.world}
+			c := &caller{w: s.world, preparesAll: true}
 			c.conduct(request, several, gatewaysPatience, func(reply any, err error) {
 				s.require(err == nil && wins == (reply.([]any)[0] == int64(1)), "a take that has waited for %v gets %v, %v", waited, reply, err)
 			})
@@ -152,7 +154,7 @@ func TestLosersAreToldWhileHoldersKeepChangingTheirClaims(t *testing.T) {
 				}
 				s.exchange(fmt.Sprintf("CAS.DO {b}hold%d SET {b}order%[1]d x TAKE {b}pool {b}held%[1]d 2 PX %d", i, lasts))
 			}
-			c := &caller{w: s.world, findsRoom: true, patience: 200 * ms}
+			c := &caller{w: s.world, preparesAll: true, findsRoom: true, patience: 200 * ms}
 			for i := range holds {
 				fill := strings.NewReplacer("#", fmt.Sprint(i)).Replace
 				c.do(strings.Fields(fill("CAS.DO {a}change# SET {a}done# x IFEQ {b}order# x SET {b}order# y "+change)), gatewaysPatience, func(reply any, err error) {
@@ -179,7 +181,7 @@ func TestALoserIsToldAfterALastSecondPayment(t *testing.T) {
 			s.exchange(fmt.Sprintf("POOL.TAKE {b}pool {b}claim%d 1 PX 600000", i))
 		}
 		s.exchange("POOL.TAKE {b}pool {b}claim0 1 PX 500")
-		c, finishLast := &caller{w: s.world, findsRoom: true}, func(int) {}
+		c, finishLast := &caller{w: s.world, preparesAll: true, findsRoom: true}, func(int) {}
 		for i := range holds {
 			_, finish := s.coordinate(fmt.Sprintf("CAS.DO {a}pay%d PERSIST {b}claim%[1]d", i), upToTheDecision)
 			finishLast(2 * stepsInAll)

@@ -21,6 +21,8 @@ type story struct {
 	*world
 	// locksParts lets the prepares that the story sends itself lock their keys. Most stories are about marks.
 	locksParts bool
+	// runsLate lets its coordinators have a late part.
+	runsLate bool
 	// user is the name under which it sends commands and steps.
 	user string
 }

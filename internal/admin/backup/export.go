@@ -94,7 +94,7 @@ func errHalfDone(job kv.Job) error {
 func (b *Backup) visitPrefix(ctx context.Context, file int, prefix []byte, visit func(table.Entry, Line)) error {
 	each := func(do func(e table.Entry, pool []byte)) error {
 		return b.reread(ctx, file, func(e table.Entry) {
-			if e, restored := e.Settled(b.isCommitted); restored && e.Kind != table.Saved && !table.IsReserved(e.Key) && !kv.IsMadeByATake(e) {
+			if e, restored := b.settled(e); restored && e.Kind != table.Saved && !table.IsReserved(e.Key) && !kv.IsMadeByATake(e) {
 				do(e, poolOf(e))
 			}
 		})

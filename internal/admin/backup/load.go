@@ -40,6 +40,7 @@ type Backup struct {
 	// reread visits the entries of one of the Files, and none that has changed since it was checked.
 	reread func(ctx context.Context, file int, visit func(table.Entry)) error
 	// committed has the parts of requests across slots that had taken effect, though their keys may still have been marked.
+	// Each has its commit's Reply.
 	committed sync.Map
 	// noting guards feeds, and closures, which has one for each ensemble, while the files are checked.
 	noting   sync.Mutex
@@ -120,13 +121,20 @@ func (b *Backup) noteFate(ensemble int, e table.Entry) {
 		}
 	}
 	for _, part := range participant.CommittedParts(e) {
-		b.committed.Store(string(part.Name()), nil)
+		b.committed.Store(string(part.Name()), part.Reply)
 	}
 }
 
-func (b *Backup) isCommitted(part []byte) bool {
-	_, found := b.committed.Load(string(part))
-	return found
+// settled returns an entry as it is to be restored, or false if it is not.
+func (b *Backup) settled(e table.Entry) (_ table.Entry, restored bool) {
+	var reply []uint64
+	e, restored = e.Settled(func(part []byte) bool {
+		noted, found := b.committed.Load(string(part))
+		reply, _ = noted.([]uint64)
+		return found
+	})
+	e, _ = participant.CompleteReply(e, reply)
+	return e, restored
 }
 
 func scan(ctx context.Context, dir string, want File, check func(int, blockSum) error, visit func(table.Entry)) error {
@@ -183,7 +191,7 @@ func (b *Backup) Load(ctx context.Context, ensembles int, target Target, progres
 			return
 		}
 		left--
-		e, restored := e.Settled(b.isCommitted)
+		e, restored := b.settled(e)
 		if !restored {
 			return
 		}

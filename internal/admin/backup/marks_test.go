@@ -5,11 +5,13 @@ import (
 	"context"
 	"io"
 	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/protocol/table"
@@ -82,6 +84,30 @@ func TestMarksAreSettledByTheCommitsInOtherFiles(t *testing.T) {
 	if !maps.Equal(got, map[string]byte{"committed": 'n', "undecided": 'o'}) {
 		t.Errorf("the restore gives %q", got)
 	}
+}
+
+func TestAReplyThatIsStillMarkedIsRestoredWithItsVersions(t *testing.T) {
+	tables, request, saving := make([]table.Table, 2), []byte("order"), basket.Saving{Keep: time.Hour}
+	var tickets kv.Tickets
+	var tx kv.Txn
+	basis := kv.Basis{Keys: &tables[0], Settled: true, Next: 1, Tickets: &tickets, InUse: compat.V4}
+	tx.Begin(basis)
+	participant.Open(&tx, request, &basket.Opening{Saving: saving})
+	tickets.Note(&tx)
+	tx.Begin(basis)
+	participant.Prepare(&tx, basket.Ballot{Part: basket.Part{PartID: basket.PartID{Number: 1}}, RequestKey: request, Saving: saving}, nil)
+	for _, e := range tx.Changes() {
+		tables[0].Apply(e)
+	}
+	decide(&tables[1], nil, basket.Decision{Commit: basket.Commit{Reply: []uint64{7, 8}}})
+	change(new(table.Table), func(tx *kv.Txn) {
+		for _, e := range restored(t, tables, new(Settings)) {
+			tx.Restore(e)
+		}
+		if got := participant.Open(tx, request, &basket.Opening{Saving: saving}); got.Standing != basket.Superseded || !slices.Equal(got.Result.Versions, []uint64{7, 8}) {
+			t.Errorf("a resend is told %+v", got)
+		}
+	})
 }
 
 func TestAReplyFromBeforeALossStaysOutdatedThroughRestores(t *testing.T) {

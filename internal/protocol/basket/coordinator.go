@@ -70,6 +70,7 @@ type Coordinator struct {
 	// decision has the present attempt and its ticket, and gets the rest when that is decided.
 	decision Decision
 	opening
+	lateness
 	// numbered is the Number of the last prepare.
 	numbered uint64
 	// credit is that of the prepares under way.
@@ -116,7 +117,9 @@ type part struct {
 	// underTicket is set if the request's key has been locked since before its last check ran. Only then can a refusal be
 	// saved as if at the instant of that check.
 	underTicket bool
-	vote        Vote
+	// late is set if the deciding write is to run its clauses.
+	late bool
+	vote Vote
 	standing
 }
 
@@ -135,6 +138,7 @@ func (c *Coordinator) Reset(r *Request, seed [16]byte, timeout time.Duration) {
 		c.decision.Saving, c.decision.Caller = Saving{r.Fingerprint(), r.Keep, r.LastLoss}, r.Caller
 	}
 	c.divide()
+	c.chooseLate()
 }
 
 // Clear lets go of all that it refers to. Its Outcome must no longer be used.
@@ -221,7 +225,7 @@ func (c *Coordinator) Handle(s Step, reply Reply, now time.Duration) []Step {
 		if s.part >= 0 {
 			vote = readVote(&r)
 		}
-		c.opened(fate(), ruling, s.part, vote)
+		c.opened(s, fate(), ruling, vote)
 	case CheckCommand:
 		vote := readVote(&r)
 		c.checked(s.part, fate(), vote)
@@ -270,7 +274,7 @@ func (c *Coordinator) endsRound(ok bool) bool {
 	return c.awaited == 0
 }
 
-func (c *Coordinator) nameOf(i int) Part { return Part{c.decision.Attempt, c.parts[i].PartID} }
+func (c *Coordinator) nameOf(i int) Part { return Part{c.attempt(), c.parts[i].PartID} }
 
 // poll sends a part's clauses, as one step of the round.
 func (c *Coordinator) poll(s Step) {
@@ -291,7 +295,12 @@ func (c *Coordinator) poll(s Step) {
 			b.RequestKey = c.request.Key
 		}
 		for i := range c.parts {
-			b.Slots = append(b.Slots, uint64(c.parts[i].Slot))
+			if !c.parts[i].late {
+				b.Slots = append(b.Slots, uint64(c.parts[i].Slot))
+			}
+		}
+		if c.holdsReply(p) {
+			b.Saving = c.decision.Saving
 		}
 	}
 	b.Room = p.vote.Size + max(c.request.Room-c.Needs(), 0)/len(c.parts)
@@ -309,7 +318,7 @@ func (c *Coordinator) prepare(from, to int, after time.Duration) {
 	}
 	for i := range c.parts {
 		p := &c.parts[i]
-		if p.tried = from <= i && i < to && !p.marked; p.tried {
+		if p.tried = from <= i && i < to && p.lacksMarks(); p.tried {
 			c.numbered++
 			p.Number, p.preparing = c.numbered, true
 			c.poll(Step{Command: PrepareCommand, part: i, Writes: true, After: after})
@@ -335,6 +344,8 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 	case !refusal.Applied():
 		c.releaseAll()
 		c.decide(refusal)
+	case c.stopped && c.late != nil:
+		c.stop()
 	case c.stopped && credit == 0 && spare > 0:
 		// The cluster may be full, and this a payment whose hold has reserved room for it in another slot.
 		c.stopped, c.credit = false, spare
@@ -349,12 +360,14 @@ func (c *Coordinator) prepared(i int, fate Fate, vote Vote) {
 	case c.isHeldUp():
 		c.spoiled++
 		c.waitToPrepare()
-	case c.anyPart(func(p *part) bool { return !p.marked }):
+	case c.anyPart((*part).lacksMarks):
 		c.prepare(0, len(c.parts), 0)
 	default:
 		c.readPositions()
 	}
 }
+
+func (p *part) lacksMarks() bool { return !p.marked && !p.late }
 
 // spare sums up that of the parts that have marks.
 func (c *Coordinator) spare() (bytes int) {
@@ -368,7 +381,7 @@ func (c *Coordinator) spare() (bytes int) {
 
 // refusal returns that of the first clause that is known to fail. Only once every part has its marks is it known whether the request is conditional.
 func (c *Coordinator) refusal() (first Result) {
-	blind := !c.anyPart(func(p *part) bool { return !p.marked || p.vote.Conditional })
+	blind := !c.anyPart((*part).lacksMarks) && !c.isConditional()
 	for i := range c.parts {
 		p := &c.parts[i]
 		result := &p.vote.Result
@@ -396,7 +409,11 @@ func (c *Coordinator) gather() (all Result) {
 	all.Versions = c.usual.versions[:0]
 	for i, p := range owners {
 		verb, vote := c.request.Clauses[i].Verb, &p.vote
-		if verb.Writes() && len(vote.Versions) > 0 {
+		if p.late && verb == Delete {
+			all.Versions = append(all.Versions, 0)
+		} else if p.late && verb.Writes() {
+			all.Versions = append(all.Versions, DecidingWrite)
+		} else if verb.Writes() && len(vote.Versions) > 0 {
 			version := vote.Versions[0]
 			if version != 0 && verb != Increment {
 				version = max(version, p.Position)
@@ -444,9 +461,12 @@ func (c *Coordinator) giveUp() {
 	for i := range c.parts {
 		copied += c.parts[i].copied
 	}
-	if c.releaseAll(); copied > usualCopies && c.now > c.timeout/2 {
+	switch c.releaseAll(); {
+	case c.doubted:
+		c.end(Unknown, Result{})
+	case copied > usualCopies && c.now > c.timeout/2:
 		c.end(Answered, Result{Error: errManyCopies.Error()})
-	} else {
+	default:
 		c.end(NotApplied, Result{})
 	}
 }

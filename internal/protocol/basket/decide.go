@@ -28,7 +28,7 @@ func (c *Coordinator) readPositions() {
 		switch ensemble := c.ensembleOf(c.parts[from].Slot); {
 		case !watched:
 			c.setPosition(ensemble, 0)
-		case ensemble == c.ensembleOf(c.decision.Home):
+		case ensemble == c.ensembleOf(c.attempt().Home):
 			// The request and its saved reply are then one write.
 			c.setPosition(ensemble, DecidingWrite)
 		default:
@@ -75,6 +75,9 @@ func (c *Coordinator) decide(result Result) {
 	d.Result.Found, d.Closes, d.Within = nil, false, 0
 	var effects table.Effects
 	for i := 0; i < len(c.parts) && result.Applied(); i++ {
+		if c.parts[i].late {
+			continue
+		}
 		effects.Join(c.parts[i].vote.Effect)
 		if d.Closes = d.Closes || c.parts[i].vote.Closes; c.parts[i].vote.Locked {
 			d.Locked = append(d.Locked, c.parts[i].Number)
@@ -101,34 +104,43 @@ func (c *Coordinator) decide(result Result) {
 }
 
 func (c *Coordinator) sendDecision(s Step) {
-	s.Command, s.Writes, s.Decides = DecideCommand, true, true
-	c.sendHome(s, c.decision.Append(c.bytes))
+	if s.Command, s.Writes, s.Decides = DecideCommand, true, true; c.late != nil && c.result.Applied() {
+		c.sendLate(s)
+	} else {
+		c.sendHome(s, c.decision.Append(c.bytes))
+	}
 }
 
+// mayBeForgotten reports whether a commit that went unseen may have left no trace. It may have been applied and forgotten since, and
+// then only its saved reply tells.
+func (c *Coordinator) mayBeForgotten() bool { return c.doubted && c.now >= c.decision.Keep/2 }
+
 func (c *Coordinator) decided(fate Fate, ruling Ruling) {
-	c.doubted, c.mayHaveTicket = c.doubted || fate == Unknown, fate != Answered
-	// A commit that went unseen may have been applied and forgotten since. Then only its saved reply tells.
-	mayBeForgotten := c.doubted && c.now >= c.decision.Keep/2
+	// The ticket that locks a reply which is away goes with its apply. The home knows nothing of that reply.
+	away := c.away && c.result.Applied()
+	c.doubted, c.mayHaveTicket = c.doubted || fate == Unknown, fate != Answered || away && ruling.Standing != Accepted
 	switch pause := Pause(c.now, c.decision.Request()); {
 	case fate == Unknown && c.now+pause < c.timeout:
 		c.sendDecision(Step{After: pause})
 	case fate != Answered && c.doubted, fate == Answered && ruling.Standing == Lost:
 		c.end(Unknown, Result{})
+	case fate != Answered && c.result.Applied():
+		c.stop()
 	case fate != Answered:
 		c.giveUp()
+	case ruling.Standing == Declined:
+		c.declined(ruling.Result)
 	case ruling.Standing == Accepted:
 		c.decision.Resolve(ruling.DecidedAt)
 		c.result.Versions = c.decision.Result.Versions
 		c.end(Answered, c.result)
-		if len(c.decision.Locked) > 0 {
-			c.parts = slices.DeleteFunc(c.parts, func(p part) bool { return p.vote.Locked })
-		}
+		c.parts = slices.DeleteFunc(c.parts, func(p part) bool { return p.vote.Locked || p.late })
 		for from, to := range c.byEnsemble {
 			if len(c.decision.Parts) > 0 {
 				c.apply(from, to)
 			}
 		}
-	case mayBeForgotten:
+	case c.mayBeForgotten():
 		c.releaseAll()
 		c.end(Unknown, Result{})
 	case ruling.Supersedes():
@@ -136,7 +148,9 @@ func (c *Coordinator) decided(fate Fate, ruling Ruling) {
 		c.endAs(ruling)
 	case c.result.Applied():
 		c.releaseAll()
-		c.doubted = false
+		if c.doubted, c.putOff = c.doubted && away, c.putOff+1; c.putOff >= mostPutOff {
+			c.prepareAfterAll()
+		}
 		c.open()
 	default:
 		c.doubted, c.refusing = false, true
@@ -164,6 +178,9 @@ func (c *Coordinator) apply(from, to int) {
 	for _, p := range c.parts[from+1 : to] {
 		s.With, step.Bytes = append(s.With, p.Number), step.Bytes+p.bytes
 	}
+	if slices.ContainsFunc(c.parts[from:to], func(p part) bool { return c.holdsReply(&p) }) {
+		s.Reply = c.result.Versions
+	}
 	c.awaited++
 	c.sendPart(step, s.Append(c.bytes))
 }
@@ -175,7 +192,7 @@ func (c *Coordinator) applied(s Step, done bool, left int) {
 	if !c.endsRound(done) || c.stopped {
 		return
 	}
-	c.tellHome(Step{Command: ForgetCommand})
+	c.tellDecider(Step{Command: ForgetCommand})
 	for from, to := range c.byEnsemble {
 		if to-from < len(c.parts)+len(c.decision.Locked) {
 			c.tellPart(Step{Command: DischargeCommand, part: from})

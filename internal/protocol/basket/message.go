@@ -19,7 +19,7 @@ const (
 	OpenCommand = "tutti.open"
 	// KeepCommand and CloseCommand, with that key and an Attempt, renew its ticket and drop it. They write nothing.
 	KeepCommand, CloseCommand = "tutti.keep", "tutti.close"
-	// DecideCommand, with that key and a Decision, replies with a Ruling.
+	// DecideCommand, with that key, a Decision and the clauses of any late part, replies with a Ruling.
 	DecideCommand = "tutti.decide"
 	// ForgetCommand, with that key and an Attempt, says that all a commit's parts are applied. A later write then deletes it.
 	ForgetCommand = "tutti.forget"
@@ -142,6 +142,8 @@ type Ballot struct {
 	Wait time.Duration
 	// Waited is the Request's.
 	Waited time.Duration
+	// Saving is for a prepare that is to mark the RequestKey too, whose reply is away from its home. It needs cluster version 4.
+	Saving Saving
 }
 
 // Append encodes b.
@@ -149,13 +151,19 @@ func (b *Ballot) Append(to []byte) []byte {
 	to = b.Terms.append(b.Part.Append(to))
 	to = appendNumbers(codec.AppendUint(codec.AppendUint(codec.AppendInt(codec.AppendUint(to, b.Room), b.Age), b.Queuing), b.Rank), b.Slots)
 	to = codec.AppendUint(codec.AppendBytes(codec.AppendUint(to, b.Credit), b.RequestKey), uint64(b.Wait))
-	return codec.AppendUint(to, uint64(b.Waited))
+	if to = codec.AppendUint(to, uint64(b.Waited)); b.Saving.Keep > 0 {
+		to = b.Saving.append(to)
+	}
+	return to
 }
 
 // ReadBallot decodes what Ballot.Append wrote.
 func ReadBallot(r *codec.Reader) Ballot {
 	b := Ballot{ReadPart(r), readTerms(r), r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint(), readNumbers(r),
-		r.UintUpTo(MaxClauses * MaxReserve), r.Bytes(), time.Duration(r.UintUpTo(int(LongestWait))), time.Duration(r.UintUpTo(math.MaxInt))}
+		r.UintUpTo(MaxClauses * MaxReserve), r.Bytes(), time.Duration(r.UintUpTo(int(LongestWait))), time.Duration(r.UintUpTo(math.MaxInt)), Saving{}}
+	if r.More() {
+		b.Saving = readSaving(r)
+	}
 	r.Require(len(b.Slots) <= MaxSlots && !slices.ContainsFunc(b.Slots, func(s uint64) bool { return s >= slot.Count }))
 	return b
 }
@@ -167,17 +175,25 @@ type Settlement struct {
 	With []uint64
 	// Position is that of the CommittedPart.
 	Position uint64
+	// Reply is the Commit's.
+	Reply []uint64
 }
 
-// Append encodes s.
+// Append encodes s. Any Reply comes last.
 func (s *Settlement) Append(b []byte) []byte {
-	return codec.AppendUint(appendNumbers(s.Part.Append(b), s.With), s.Position)
+	if b = codec.AppendUint(appendNumbers(s.Part.Append(b), s.With), s.Position); len(s.Reply) > 0 {
+		b = appendNumbers(b, s.Reply)
+	}
+	return b
 }
 
-// ReadSettlement decodes what Settlement.Append wrote.
-func ReadSettlement(r *codec.Reader) Settlement {
-	s := Settlement{ReadPart(r), readNumbers(r), r.Uint()}
-	r.Require(len(s.With) <= MaxSlots)
+// ReadSettlement decodes what Settlement.Append wrote. It asks hasReply once it has read all else.
+func ReadSettlement(r *codec.Reader, hasReply func() bool) Settlement {
+	s := Settlement{ReadPart(r), readNumbers(r), r.Uint(), nil}
+	if hasReply() {
+		s.Reply = readNumbers(r)
+	}
+	r.Require(len(s.With) <= MaxSlots && len(s.Reply) <= usualClauses)
 	return s
 }
 
@@ -203,6 +219,8 @@ type Commit struct {
 	Parts []CommittedPart
 	// DecidedAt is the write at the home that first stored it, or zero if that is not known.
 	DecidedAt uint64
+	// Reply has the Versions of the request's Result, if that is away from its home. Only the commit's note has it.
+	Reply []uint64 `json:"-"`
 }
 
 // A CommittedPart is one of those.
@@ -215,7 +233,7 @@ type CommittedPart struct {
 
 // Settlement returns the one that applies a part, given the part's index.
 func (c *Commit) Settlement(i int) Settlement {
-	s := Settlement{Part: Part{c.Attempt, c.Parts[i].PartID}, Position: c.Parts[i].Position}
+	s := Settlement{Part: Part{c.Attempt, c.Parts[i].PartID}, Position: c.Parts[i].Position, Reply: c.Reply}
 	for j, other := range c.Parts {
 		if j != i {
 			s.With = append(s.With, other.Number)
@@ -378,6 +396,8 @@ type Opening struct {
 	Attempt
 	Saving
 	Terms Terms
+	// Late is set if the attempt has such a part. It needs cluster version 4.
+	Late bool
 }
 
 // Ballot returns that of the clauses which follow it.
@@ -387,12 +407,15 @@ func (o *Opening) Ballot() Ballot {
 
 // Append encodes o.
 func (o *Opening) Append(b []byte) []byte {
-	return o.Terms.append(o.Saving.append(o.Attempt.Append(b)))
+	if b = o.Terms.append(o.Saving.append(o.Attempt.Append(b))); o.Late {
+		b = codec.AppendBool(b, true)
+	}
+	return b
 }
 
 // ReadOpening decodes what Opening.Append wrote.
 func ReadOpening(r *codec.Reader) Opening {
-	return Opening{ReadAttempt(r), readSaving(r), readTerms(r)}
+	return Opening{ReadAttempt(r), readSaving(r), readTerms(r), r.More() && r.Bool()}
 }
 
 // A Ticket lets an attempt commit for as long as the home's leader keeps it. No two are equal.
@@ -425,6 +448,8 @@ type Decision struct {
 	PeriodBits int
 	// Locked has the Numbers of the parts whose Votes say so. They are not among the Commit's.
 	Locked []uint64
+	// Late is zero unless the request has such a part, which is not among the Commit's either.
+	Late Late
 }
 
 // Commits reports whether the request takes effect by d.
@@ -453,12 +478,19 @@ func (d *Decision) Append(b []byte) []byte {
 	b = d.Result.Append(d.Ticket.append(d.Saving.append(d.Commit.Append(b))))
 	b = append(codec.AppendBool(b, d.Closes), byte(d.Effect))
 	b = codec.AppendUint(codec.AppendInt(codec.AppendUint(b, d.Caller), d.Within), d.PeriodBits)
-	return appendNumbers(b, d.Locked)
+	if b = appendNumbers(b, d.Locked); len(d.Late.Numbers) > 0 {
+		b = codec.AppendUint(d.Late.append(b), d.Effect)
+	}
+	return b
 }
 
 // ReadDecision decodes what Decision.Append wrote.
 func ReadDecision(r *codec.Reader) Decision {
-	d := Decision{ReadCommit(r), readSaving(r), readTicket(r), ReadResult(r), r.Bool(), table.Effect(r.Byte()), uint32(r.Uint()), r.Int(), r.UintUpTo(math.MaxUint8), readNumbers(r)}
+	d := Decision{ReadCommit(r), readSaving(r), readTicket(r), ReadResult(r), r.Bool(), table.Effect(r.Byte()), uint32(r.Uint()), r.Int(), r.UintUpTo(math.MaxUint8), readNumbers(r), Late{}}
+	if r.More() {
+		d.Late, d.Effect = readLate(r), table.Effect(r.Uint())
+		r.Require(d.Commits() && len(d.Result.Versions) <= usualClauses)
+	}
 	r.Require(len(d.Locked) <= MaxSlots)
 	return d
 }
@@ -482,6 +514,11 @@ const (
 	Aborted
 	// Lost means that the home's data has been given up since the ticket, so that only an operator can tell.
 	Lost
+	// Unwilling is Begun, in answer to an Opening that is Late, from a slot that needs every part to be prepared.
+	Unwilling
+	// Declined means that the late part has not applied, and that this attempt will never commit. Nothing is saved. The Result has
+	// the part's refusal, unless it only needs a pool to have claims.
+	Declined
 )
 
 // Ruling is the home's answer.
@@ -492,7 +529,7 @@ type Ruling struct {
 	Ticket               Ticket
 	// DecidedAt is the Commit's, for Accepted.
 	DecidedAt uint64
-	// Result is for Superseded.
+	// Result is for Superseded and Declined.
 	Result Result
 }
 
@@ -504,5 +541,5 @@ func (r *Ruling) Append(b []byte) []byte {
 
 // ReadRuling decodes what Ruling.Append wrote.
 func ReadRuling(r *codec.Reader) Ruling {
-	return Ruling{Standing(r.UintUpTo(int(Lost))), uint32(r.Uint()), uint32(r.Uint()), readTicket(r), r.Uint(), ReadResult(r)}
+	return Ruling{Standing(r.UintUpTo(int(Declined))), uint32(r.Uint()), uint32(r.Uint()), readTicket(r), r.Uint(), ReadResult(r)}
 }

@@ -8,7 +8,8 @@ import (
 // A note is what is stored with a part, a commit or a remnant, on disks and in backups.
 
 // noteTag begins a note. Those of releases before 0.5 have no tag, and begin with 16, the length of an ID.
-const noteTag = 1
+// The note of a commit with a Reply has replyTag, from cluster version 4.
+const noteTag, replyTag = 1, 2
 
 // A PartNote is that of a part, or of the remnant that it leaves.
 type PartNote struct {
@@ -34,13 +35,23 @@ func ReadPartNote(note []byte) PartNote {
 }
 
 // AppendNote encodes the commit's.
-func (c Commit) AppendNote(b []byte) []byte { return c.Append(append(b, noteTag)) }
+func (c Commit) AppendNote(b []byte) []byte {
+	if len(c.Reply) > 0 {
+		return appendNumbers(c.Append(append(b, replyTag)), c.Reply)
+	}
+	return c.Append(append(b, noteTag))
+}
 
 // ReadCommitNote decodes that of any release.
 func ReadCommitNote(note []byte) Commit {
 	r := codec.NewReader(note)
 	if r.Skip(noteTag) {
 		return ReadCommit(&r)
+	}
+	if r.Skip(replyTag) {
+		c := ReadCommit(&r)
+		c.Reply = readNumbers(&r)
+		return c
 	}
 	c := Commit{Attempt: readUntaggedAttempt(&r), Parts: make([]CommittedPart, r.UintUpTo(MaxSlots))}
 	for i := range c.Parts {

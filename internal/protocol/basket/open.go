@@ -28,12 +28,18 @@ type opening struct {
 // In a sale most requests lose. They find that out here, before their marks can hold anybody up. A check that is sent along with the
 // open saves a winner a round trip, but a loser must repeat it. So while most lose, only the home's own goes before the ticket has come.
 func (c *Coordinator) open() {
-	c.checksLater = c.setbacks == 0 && c.request.Plenty.mostLose()
-	c.newAttempt(0, func(p *part) bool { return c.needsCheck(p) && (!c.checksLater || c.goesWithOpen(p)) })
+	c.checksLater = c.setbacks == 0 && !c.closes && c.request.Plenty.mostLose()
+	c.newAttempt(0, func(p *part) bool {
+		if p.late {
+			p.sent = nil
+		}
+		mayLose := c.checksLater || p.late && !c.closes && !c.hasPlenty(p)
+		return c.needsCheck(p) && (!mayLose || c.goesWithOpen(p))
+	})
 }
 
 func (c *Coordinator) needsCheck(p *part) bool {
-	return c.request.Keep > 0 && !c.closes && !c.hasPlenty(p)
+	return p.late || c.request.Keep > 0 && !c.closes && len(p.clauses) > 0 && !c.hasPlenty(p)
 }
 
 // mostWithOpen bounds the bytes of the clauses that an open checks.
@@ -48,7 +54,8 @@ func (c *Coordinator) newAttempt(after time.Duration, checks func(*part) bool) {
 	binary.LittleEndian.PutUint64(c.decision.ID[:], c.decision.Try()+1)
 	c.mayHaveTicket, c.hasWaited, c.awaited, c.unkept = true, false, 1, 0
 	c.attempts, c.openedAt = c.attempts+1, c.now+after
-	o := Opening{c.decision.Attempt, c.decision.Saving, c.request.Terms}
+	c.host.ID, c.askedHost, c.hosted = c.decision.ID, false, false
+	o := Opening{c.decision.Attempt, c.decision.Saving, c.request.Terms, c.late != nil}
 	c.sendHome(Step{Command: OpenCommand, After: after, part: -1}, o.Append(c.bytes))
 	open := len(c.steps) - 1
 	for i := range c.parts {
@@ -59,7 +66,7 @@ func (c *Coordinator) newAttempt(after time.Duration, checks func(*part) bool) {
 			p.sent = c.clausesToCheck(p)
 			c.steps[open].part, c.steps[open].Args = i, c.appendClauses(c.steps[open].Args, p.sent)
 		default:
-			c.poll(Step{Command: CheckCommand, part: i, After: after})
+			c.checkPart(Step{part: i, After: after})
 		}
 	}
 }
@@ -69,8 +76,16 @@ func (c *Coordinator) check(waits bool, checks func(*part) bool) {
 	for i := range c.parts {
 		p := &c.parts[i]
 		if p.tried, p.ready, p.underTicket = checks(p), true, true; p.tried {
-			c.poll(Step{Command: CheckCommand, part: i, Waits: waits})
+			c.checkPart(Step{part: i, Waits: waits})
 		}
+	}
+}
+
+func (c *Coordinator) checkPart(s Step) {
+	if s.Command = CheckCommand; c.away && c.parts[s.part].late && !c.askedHost && !c.refusing && c.setbacks == 0 {
+		c.openHost(s.part, s.After)
+	} else {
+		c.poll(s)
 	}
 }
 
@@ -86,15 +101,27 @@ func (c *Coordinator) clausesToCheck(p *part) []int {
 	return slices.DeleteFunc(slices.Clone(p.clauses), isSet)
 }
 
-// opened is given the vote of the part that went with the open, if that is not negative.
-func (c *Coordinator) opened(fate Fate, ruling Ruling, part int, vote Vote) {
-	c.mayHaveTicket, c.deferred = fate != Answered || ruling.Standing == Begun, ruling.Standing == Deferred
-	if fate == Answered && ruling.Supersedes() {
-		c.endAs(ruling)
+// opened is given the vote of the part that went with the open, if there was one.
+func (c *Coordinator) opened(s Step, fate Fate, ruling Ruling, vote Vote) {
+	begun := fate == Answered && (ruling.Standing == Begun || ruling.Standing == Unwilling)
+	c.unwilling = c.unwilling || ruling.Standing == Unwilling
+	if s.Slot != c.decision.Home {
+		c.host.Generation, c.host.LastLoss, c.hostTicket, c.hosted = ruling.Generation, ruling.LastLoss, ruling.Ticket, begun
+		c.unwilling = c.unwilling || !begun && vote.Applied()
+	} else {
+		c.mayHaveTicket, c.deferred = fate != Answered || begun, ruling.Standing == Deferred
+		c.decision.Generation, c.decision.LastLoss, c.decision.Ticket = ruling.Generation, ruling.LastLoss, ruling.Ticket
+		switch {
+		case c.mayBeForgotten():
+			c.end(Unknown, Result{})
+		case fate == Answered && ruling.Supersedes():
+			c.endAs(ruling)
+		case begun:
+			c.doubted = false
+		}
 	}
-	c.decision.Generation, c.decision.LastLoss, c.decision.Ticket = ruling.Generation, ruling.LastLoss, ruling.Ticket
-	if part >= 0 {
-		c.checked(part, fate, vote)
+	if s.part >= 0 {
+		c.checked(s.part, fate, vote)
 	} else {
 		c.afterReading(fate)
 	}
@@ -112,12 +139,15 @@ func (c *Coordinator) afterReading(fate Fate) {
 	if !c.endsRound(fate == Answered) {
 		return
 	}
+	if c.unwilling {
+		c.prepareAfterAll()
+	}
 	refusal, checksLater := c.refusal(), c.checksLater
 	// A part that has gone unchecked may have the first clause to fail.
 	isInDoubt := func(p *part) bool {
-		return partWith(refusal)(p) && !p.underTicket || p.sent == nil && p.clauses[0] < refusal.Failed
+		return partWith(refusal)(p) && !p.underTicket || p.sent == nil && len(p.clauses) > 0 && p.clauses[0] < refusal.Failed
 	}
-	isLeft := func(p *part) bool { return p.sent == nil && c.needsCheck(p) }
+	isLeft := func(p *part) bool { return p.sent == nil && (checksLater || p.late) && c.needsCheck(p) }
 	switch c.checksLater = false; {
 	case c.known:
 		c.leavePlaces()
@@ -132,11 +162,13 @@ func (c *Coordinator) afterReading(fate Fate) {
 		c.leavePlaces()
 		c.refusing = true
 		c.checkAgain(func(p *part) bool { return isInDoubt(p) || partWith(refusal)(p) })
-	case checksLater && c.anyPart(isLeft):
+	case c.anyPart(isLeft):
 		c.checkAgain(func(p *part) bool { return isLeft(p) || p.isHeldUp() })
 	case c.isHeldUp():
 		c.refusing = false
 		c.waitToPrepare()
+	case c.away && !c.hosted:
+		c.openHost(-1, 0)
 	default:
 		c.refusing = false
 		c.prepare(0, len(c.parts), 0)

@@ -61,9 +61,22 @@ func (c *Coordinator) tellHome(s Step) {
 	c.sendHome(s, c.decision.Attempt.Append(c.bytes))
 }
 
+// tellDecider is tellHome for the slot that would commit the attempt.
+func (c *Coordinator) tellDecider(s Step) {
+	if s.Tidies = true; c.away {
+		c.sendHost(s, c.host.Append(c.bytes), nil)
+	} else {
+		c.tellHome(s)
+	}
+}
+
 // sendPart sends a step to the slot of its part.
 func (c *Coordinator) sendPart(s Step, message []byte, clauses ...int) {
 	p := &c.parts[s.part]
 	s.Slot = p.Slot
-	c.send(s, c.request.Clauses[p.clauses[0]].Key, message, clauses)
+	if c.holdsReply(p) {
+		c.send(s, c.request.Key, message, clauses)
+	} else {
+		c.send(s, c.request.Clauses[p.clauses[0]].Key, message, clauses)
+	}
 }

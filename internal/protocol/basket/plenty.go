@@ -14,6 +14,19 @@ type Plenty struct {
 	pools [256]atomic.Uint64
 	// losses rises with each request that is refused and falls with each that applies, between zero and mostLosses.
 	losses atomic.Int32
+	// slots has those of the latest pools that many take from, each plus one.
+	slots [1024]atomic.Int32
+}
+
+// hasSlot and noteSlot may be called on nil.
+func (p *Plenty) hasSlot(slot int) bool {
+	return p != nil && p.slots[slot%len(p.slots)].Load() == int32(slot+1)
+}
+
+func (p *Plenty) noteSlot(slot int) {
+	if p != nil && !p.hasSlot(slot) {
+		p.slots[slot%len(p.slots)].Store(int32(slot + 1))
+	}
 }
 
 const mostLosses = 32
@@ -75,7 +88,7 @@ func (c *Coordinator) notePlenty(p *part) {
 		return
 	}
 	for i, left := range p.vote.Left[:min(len(p.vote.Left), len(p.clauses))] {
-		if take := &c.request.Clauses[p.clauses[i]]; take.Capacity == NoCapacity || take.Capacity/ample > take.Number {
+		if take := &c.request.Clauses[p.clauses[i]]; take.takesFromMany() {
 			c.request.Plenty.Hint(take.Pool).Note(left/ample >= take.Number)
 		}
 	}

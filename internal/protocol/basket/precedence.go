@@ -16,7 +16,8 @@ const TooFew = -1
 // Were such a take to wait for its connection's releases, a sell-out would take twice as long for everybody there.
 func (c *Clause) IsInARace() bool { return c.Verb == Take && c.Capacity == NoCapacity }
 
-func (c *Clause) followsDeletes() bool { return c.Verb.Writes() && !c.IsInARace() }
+// FollowsDeletes reports whether the clause may fail only once the earlier deletes of its caller have ended.
+func (c *Clause) FollowsDeletes() bool { return c.Verb.Writes() && !c.IsInARace() }
 
 // isPremature reports whether the request's Precedence forbids an outcome.
 func (c *Coordinator) isPremature(outcome Result) bool {
@@ -24,6 +25,6 @@ func (c *Coordinator) isPremature(outcome Result) bool {
 	if r.OnlyRefusal && (outcome.Applied() || outcome.Error != "") {
 		return true
 	}
-	return r.AfterDelete && (outcome.Failed > 0 && r.Clauses[outcome.Failed-1].followsDeletes() ||
+	return r.AfterDelete && (outcome.Failed > 0 && r.Clauses[outcome.Failed-1].FollowsDeletes() ||
 		c.anyPart(func(p *part) bool { return p.vote.NeedsClaims }))
 }

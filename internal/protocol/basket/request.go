@@ -128,6 +128,8 @@ type Request struct {
 	Caller uint32
 	// Plenty, unless nil, is what its sender knows of pools.
 	Plenty *Plenty
+	// MayBeLate is set if the cluster has reached version 4, so that a deciding write can run clauses.
+	MayBeLate bool
 	// Ensembles is how many the cluster has, which a Coordinator must be told.
 	Ensembles int
 	// LastLoss is the generation in which, by the name that its sender has for the cluster, data was last given up.

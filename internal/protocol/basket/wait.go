@@ -125,7 +125,9 @@ func (c *Coordinator) setBack() {
 }
 
 // mustAsk reports whether a part is in the next round of waiting.
-func (c *Coordinator) mustAsk(p *part) bool { return !p.ready || c.queuing == Stay && !p.queued }
+func (c *Coordinator) mustAsk(p *part) bool {
+	return len(p.clauses) > 0 && (!p.ready || c.queuing == Stay && !p.queued)
+}
 
 // waitToPrepare follows a round in which the home or some part has held the request up.
 func (c *Coordinator) waitToPrepare() {
@@ -143,7 +145,7 @@ func (c *Coordinator) waitToPrepare() {
 		c.newAttempt(around(c.nextWait()*2/3, c.random()), c.mustAsk)
 	case c.isStalled():
 		c.newAttempt(c.pause(), c.mustAsk)
-	case c.hasWaited:
+	case c.hasWaited || !c.anyPart(c.mustAsk):
 		c.newAttempt(c.pauseUnlessKept(), c.mustAsk)
 	default:
 		c.hasWaited = true
@@ -186,7 +188,9 @@ func (c *Coordinator) Renew() []Step {
 	all := c.renewals == 0 && c.moves && slices.ContainsFunc(c.parts, holds)
 	if !c.OnlyReads() && c.unkept > 1 && c.idle <= longestIdle {
 		c.unkept = 0
-		c.tellHome(Step{Command: KeepCommand})
+		if c.tellHome(Step{Command: KeepCommand}); c.hosted {
+			c.tellDecider(Step{Command: KeepCommand})
+		}
 	}
 	if all {
 		for i := range c.parts {

@@ -79,9 +79,13 @@ func (b budgeting) admit(tx *kv.Txn) kv.Outcome {
 	marked := saved
 	marked.Owners, marked.Lasts = nil, marksLast
 	for i := range changes {
-		if change := &changes[i]; change.Kind != table.Saved {
+		change := &changes[i]
+		if change.Kind != table.Saved {
 			marked.Bytes += change.Charge()
-		} else if _, lengthens := b.lengthened(change); !lengthens {
+			m, _ := change.MarkedReply() // Its apply cannot be refused.
+			change = &m.Intent
+		}
+		if _, lengthens := b.lengthened(change); !lengthens && change.Kind == table.Saved {
 			saved.Bytes += change.Charge()
 			saved.Lasts = max(saved.Lasts, time.Duration(tx.Left(change.Expiry))*time.Microsecond)
 		}

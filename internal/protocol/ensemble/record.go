@@ -15,7 +15,7 @@ func (l *leadership) record(seq table.Seq, changes []table.Entry) []table.Entry 
 		return changes // No client has changed those keys, and every reader gets a gap.
 	}
 	w := recorder.Write{Keys: &p.Keys, Horizon: l.expiry.horizon, Seq: seq, Now: p.times(env.Instant),
-		Applied: kv.Raw{Txn: &env.txn}.Applied(), Tips: env.Tips, Ensemble: p.id}
+		Applied: kv.Raw{Txn: &env.txn}.Applied(), Request: kv.Raw{Txn: &env.txn}.NamedRequest(), Tips: env.Tips, Ensemble: p.id}
 	if env.Gate.InUse() >= compat.V4 {
 		w.Generation, w.MayDoubt = p.View.Generation, true
 	}

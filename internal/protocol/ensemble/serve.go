@@ -205,7 +205,7 @@ func (q *queue) start(w waiter) bool {
 		}
 		env.tracing, changes = w.Trace != nil, l.marks.withLeftovers(tx)
 		table.TakeHashes(changes, w.Hints)
-		l.write(changes, w.deadline())
+		l.write(changes, tx.PassableUntil(w.deadline()))
 		if tx.SetsClosures() {
 			l.noteClosures()
 		}

@@ -51,6 +51,12 @@ func (r Raw) NoteApplied(part AppliedPart) {
 // Applied returns those parts.
 func (r Raw) Applied() []AppliedPart { return r.applied }
 
+// NameRequest tells the feeds which request the transaction decides, if it does not save that one's reply.
+func (r Raw) NameRequest(key []byte) { r.request = key }
+
+// NamedRequest returns what NameRequest was given, or nil.
+func (r Raw) NamedRequest() []byte { return r.request }
+
 // Changed returns the transaction's own change of a key, or nil. It is valid until the next change.
 func (r Raw) Changed(key []byte) *table.Entry {
 	if at := r.find(key); at >= 0 {

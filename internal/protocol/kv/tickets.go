@@ -116,8 +116,11 @@ func (ts *Tickets) frozen() *Tickets {
 // ticketing is the part of a Txn's findings that Tickets.Note goes by.
 type ticketing struct {
 	passesLocks bool
-	act         ticketAct
-	attempt     Attempt
+	// passes is the one ticket whose locks are passed otherwise, or nil. RanLate is set by RunLate.
+	passes  *ticket
+	ranLate bool
+	act     ticketAct
+	attempt Attempt
 	// lock is the key that a new ticket is to lock, if locks is set.
 	lock  []byte
 	locks bool
@@ -153,11 +156,16 @@ func (tx *Txn) meetsLock(key []byte) bool {
 	if len(tx.basis.Replaced) > 0 {
 		seen = tx.basis.Committed
 	}
-	locked := !tx.passesLocks && ts.Locks(key, seen) && (tx.act != dropsTicket || ts.locks[string(key)].Attempt != tx.attempt)
-	if locked {
-		tx.block(key, writing)
+	if tx.passesLocks || !ts.Locks(key, seen) {
+		return false
 	}
-	return locked
+	// The mark of a reply keeps others out by itself, and whoever settles that must get at it.
+	stored, _ := tx.basis.get(key, 0)
+	if t := ts.locks[string(key)]; t == tx.passes || tx.act == dropsTicket && t.Attempt == tx.attempt || stored.IsMark() {
+		return false
+	}
+	tx.block(key, writing)
+	return true
 }
 
 // Home is the view that one attempt has of the Tickets. What it asks for happens only once the run is accepted.

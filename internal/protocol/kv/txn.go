@@ -146,8 +146,9 @@ type findings struct {
 	poolNotes
 	// leftover is for Raw.DeleteLater.
 	leftover []byte
-	// applied is for Raw.Applied.
+	// applied is for Raw.Applied, and request for Raw.NamedRequest.
 	applied []AppliedPart
+	request []byte
 	// These are for ClosedBy and SetsClosures.
 	closedBy     *Job
 	setsClosures bool

@@ -3,19 +3,20 @@ package marks
 import (
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
-	"github.com/brightgate/tutti/internal/protocol/room"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // mostLockedBytes bounds the keys and the new values of a kv.LockedPart.
 const mostLockedBytes = 4 << 10
 
-// AttemptOf returns an attempt as the tickets know it.
-func AttemptOf(a basket.Attempt) kv.Attempt { return kv.Attempt{Request: a.Request(), Try: a.Try()} }
+// AttemptOf returns an attempt as the tickets know it. One whose reply is away has tickets in two slots, which may share an ensemble.
+func AttemptOf(a basket.Attempt) kv.Attempt {
+	return kv.Attempt{Request: a.Request() + uint64(a.Home), Try: a.Try()}
+}
 
 // lock makes a kv.LockedPart of some planned marks, and reports whether it could. Where room is short, it is the marks that claim it.
 func (ps Parts) lock(p basket.Part, marks []table.Mark) bool {
-	if !ps.MayLock(AttemptOf(p.Attempt)) || ps.Basis().Cramped || ps.Pass.Cramped || ps.Pass.Standing != room.WithinShare {
+	if !ps.MayLock(AttemptOf(p.Attempt)) || ps.IsShortOfRoom() {
 		return false
 	}
 	size := 0

@@ -62,7 +62,7 @@ func (ps Parts) Mark(since kv.Savepoint, p Proposal) (lasts int64, locked bool) 
 	}
 	var effects table.Effects
 	for i := range marks {
-		if marks[i].IsWritten() {
+		if marks[i].IsWritten() && !marks[i].HoldsReply() {
 			ps.noteClosing(&marks[i].Base, &marks[i].Intent)
 			effects.Add(&marks[i].Base, &marks[i].Intent)
 		}

@@ -42,7 +42,7 @@ type dating struct {
 	// named is the last loss that the sender's name for the cluster had, and heard a later one that the home knew of, or zero.
 	// Both count, since a sender's slots may have been given up while its request was under way.
 	named, heard uint64
-	// passed is set by a restore if its source had a later loss. The new cluster's name shows none.
+	// passed is set by a restore if its source had a later loss. The new cluster's name shows none. See draftReply too.
 	passed bool
 }
 
@@ -70,8 +70,14 @@ func CarryLoss(e table.Entry, lastLoss uint32) table.Entry {
 	r := codec.NewReader(reply)
 	result, when := basket.ReadResult(&r), readDating(&r)
 	if when.passed = when.outdated(lastLoss, lastLoss); when.passed && result.Applied() {
-		head := len(e.Value) - len(reply)
-		e.Value = when.append(result.Append(e.Value[:head:head]))
+		return withReply(e, reply, &result, when)
 	}
+	return e
+}
+
+// withReply returns an entry with another reply in place of the old one.
+func withReply(e table.Entry, old []byte, result *basket.Result, when dating) table.Entry {
+	head := len(e.Value) - len(old)
+	e.Value = when.append(result.Append(append(make([]byte, 0, len(e.Value)+4*len(result.Versions)), e.Value[:head]...)))
 	return e
 }

@@ -37,6 +37,8 @@ const (
 	Applied
 	// Discharge is the answer to that once the commit is forgotten. The part's remnant is then deleted.
 	Discharge
+	// applyReply stands for an Apply that has a Reply, between nodes of cluster version 4.
+	applyReply
 )
 
 // Overdue returns the messages for a committed entry that IsUnsettled, and has been for too long.
@@ -117,13 +119,22 @@ func (m *Message) Answer() (Message, bool) {
 
 // Append encodes m.
 func (m *Message) Append(b []byte) []byte {
-	b = m.Part.Append(codec.AppendUint(b, m.Kind))
+	kind, part := m.Kind, m.Part
+	if kind != Apply {
+		part.Reply = nil
+	} else if len(part.Reply) > 0 {
+		kind = applyReply
+	}
+	b = part.Append(codec.AppendUint(b, kind))
 	return codec.AppendFixed(codec.AppendFixed(codec.AppendFixed(b, m.From), m.Via), m.To)
 }
 
 // ReadMessage decodes what Message.Append wrote.
 func ReadMessage(r *codec.Reader) Message {
-	m := Message{Kind: Kind(r.UintUpTo(int(Discharge))), Part: basket.ReadSettlement(r)}
+	m := Message{Kind: Kind(r.UintUpTo(int(applyReply)))}
+	if m.Part = basket.ReadSettlement(r, func() bool { return m.Kind == applyReply }); m.Kind == applyReply {
+		m.Kind = Apply
+	}
 	m.From, m.Via, m.To = quorum.NodeID(r.Fixed()), quorum.NodeID(r.Fixed()), quorum.NodeID(r.Fixed())
 	r.Require(m.Kind != silence)
 	return m

@@ -31,7 +31,11 @@ func Open(tx *kv.Txn, request []byte, o *basket.Opening) basket.Ruling {
 	if !opened {
 		return basket.Ruling{Standing: basket.Deferred}
 	}
-	return basket.Ruling{Standing: basket.Begun, Generation: home.Generation(), LastLoss: kv.Replies{Txn: tx}.LastLoss(),
+	standing := basket.Begun
+	if o.Late && !home.MayRunLate() {
+		standing = basket.Unwilling
+	}
+	return basket.Ruling{Standing: standing, Generation: home.Generation(), LastLoss: kv.Replies{Txn: tx}.LastLoss(),
 		Ticket: basket.Ticket{Epoch: tx.Epoch(), Number: number}}
 }
 
@@ -41,9 +45,9 @@ func Keep(tx *kv.Txn, a basket.Attempt) { homeOf(tx, a).Keep() }
 // Close drops it.
 func Close(tx *kv.Txn, a basket.Attempt) { homeOf(tx, a) }
 
-// Decide stores a decision, its reply and its locked parts, if the attempt still has its ticket and the request has no reply yet.
+// Decide stores a decision, its reply and its locked and late parts, if the attempt still has its ticket and the request has no reply yet.
 // It may be repeated. An attempt that it turns down loses its ticket, so no earlier copy can commit afterwards.
-func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
+func Decide(tx *kv.Txn, request []byte, d *basket.Decision, late ...basket.Clause) basket.Ruling {
 	home, decisions, commits := homeOf(tx, d.Attempt), marks.DecisionsOf(tx), d.Commits()
 	switch fate, note := decisions.Fate(d.ID[:], d.Generation); {
 	case fate == marks.Committed:
@@ -57,11 +61,19 @@ func Decide(tx *kv.Txn, request []byte, d *basket.Decision) basket.Ruling {
 		}
 		return ruling
 	}
+	if len(late) > 0 {
+		if ruling, applied := runLate(home, request, d, late); !applied {
+			return ruling
+		}
+	}
 	home.Spend(commits)
 	for _, number := range d.Locked {
 		home.Apply(number)
 	}
 	if d.Resolve(uint64(tx.Version())); len(d.Parts) > 0 {
+		if len(late) > 0 && d.Keep == 0 {
+			d.Reply = d.Result.Versions
+		}
 		var note [128]byte
 		decisions.Commit(d.ID[:], d.AppendNote(note[:0]))
 	}
@@ -127,13 +139,21 @@ func ApplyPart(tx *kv.Txn, s basket.Settlement) (left int) {
 	applied, inAll := 0, 0
 	apply := func(p basket.Part) {
 		if note, found := marks.PartsOf(tx).Settle(p.Name(), true, table.Seq(s.Position)); found {
-			applied, inAll = applied+1, len(basket.ReadPartNote(note).Slots)
+			part := basket.ReadPartNote(note)
+			if applied, inAll = applied+1, len(part.Slots); len(s.Reply) > 0 {
+				tx.DropTicket(lockOf(part.Part))
+			}
 		}
 	}
 	apply(s.Part)
 	for other := s.Part; len(s.With) > 0 && tx.Work()+table.MaxKeyBytes*len(tx.Changes()) < table.MaxWriteBytes; s.With = s.With[1:] {
 		other.Number = s.With[0]
 		apply(other)
+	}
+	for i := 0; i < len(tx.Changes()) && len(s.Reply) > 0; i++ {
+		if reply, isReply := CompleteReply(tx.Changes()[i], s.Reply); isReply {
+			kv.Raw{Txn: tx}.Change(reply)
+		}
 	}
 	if applied != inAll {
 		var note [64]byte

@@ -55,11 +55,15 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 		vote.IfBlind, vote.Result = vote.Result, rehearse(tx, p.Terms, clauses)
 	}
 	passes := vote.Applied() && !tx.Blocked()
-	isBehind := passes && b.turn().Ahead > 0
+	hasReply := p.Saving.Keep > 0
+	isBehind := passes && (b.turn().Ahead > 0 || hasReply && !draftReply(tx, &p))
 	if passes && !isBehind {
 		var note [64]byte
 		part := marks.Proposal{ID: p.Name(), Note: noteOf(&p, parts.Basis()).Append(note[:0]),
 			Keys: keysOf(make([][]byte, 0, 16), clauses), Age: p.Age.Microseconds()}
+		if hasReply {
+			part.Keys = append(part.Keys, p.RequestKey)
+		}
 		if p.Credit == 0 {
 			part.Lockable = &p.Part
 		}
@@ -71,6 +75,9 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 		return vote
 	}
 	vote.Closes, vote.Watched = tx.Urgency() == kv.Closing, len(vote.Versions) > 0 && isWatched(parts.Basis(), clauses)
+	if audience := parts.Basis().Audience; hasReply && audience != nil && !vote.Watched {
+		vote.Watched = audience.Watches(p.RequestKey) || isWatched(parts.Basis(), clauses)
+	}
 	vote.EndsClaim = passes && endsClaim(parts.Basis(), clauses)
 	for i := range tx.Changes() {
 		vote.Copied += len(tx.Changes()[i].Value)

@@ -24,6 +24,8 @@ type Write struct {
 	Now     table.Times
 	// Applied has the parts that it applies. Any other mark that it takes away is released.
 	Applied []kv.AppliedPart
+	// Request is the key of the one that it decides, if its reply is saved elsewhere.
+	Request []byte
 	// Tips is the node's.
 	Tips     Tips
 	Ensemble quorum.EnsembleID
@@ -83,7 +85,7 @@ func (r *Recorder) Record(w *Write, changes []table.Entry, s *Scratch) []table.E
 		}
 		if len(s.noted) > 0 {
 			w.Tips.at(r.feeds[i].ID, int(w.Ensemble)).Store(0)
-			nameRequest(s.noted, own)
+			nameRequest(s.noted, own, w.Request)
 			changes = s.shelve(w, &r.feeds[i], changes, knowsTime)
 			s.noted = slices.Delete(s.noted, 0, len(s.noted))
 		}
@@ -186,8 +188,7 @@ func (w *Write) endOf(t table.Timer) uint64 { return milliseconds(t.EndsAt(w.Now
 func milliseconds(t table.Wall) uint64 { return uint64(max(t, 0)) / 1000 }
 
 // nameRequest gives changes the key under which their write saves a reply, if it saves exactly one. A pool, which has no mark, gets its claim's.
-func nameRequest(noted []feed.Change, changes []table.Entry) {
-	var request []byte
+func nameRequest(noted []feed.Change, changes []table.Entry, request []byte) {
 	for i := range changes {
 		if _, _, saves := changes[i].SavedReply(); saves && request != nil {
 			return

@@ -192,7 +192,7 @@ func Weighed(old, change Entry) (from, to Entry, counts bool) {
 	switch {
 	case change.IsMark():
 		m := ReadMark(change)
-		return m.Base, m.Intent, m.IsWritten()
+		return m.Base, m.Intent, m.IsWritten() && !m.HoldsReply()
 	case IsReserved(change.Key), change.Kind == Saved, old.IsMark(), old.IsPool() && change.IsPool():
 		return old, change, false
 	}

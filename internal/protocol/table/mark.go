@@ -76,6 +76,9 @@ func (m Mark) Entry(version Seq) Entry {
 // IsWritten reports whether a part is to change the key.
 func (m Mark) IsWritten() bool { return len(m.Writer) > 0 }
 
+// HoldsReply reports whether the key is a request's, and is to get its saved reply.
+func (m Mark) HoldsReply() bool { return m.Intent.Kind == Saved }
+
 // UsualKeys is how many keys a part can have before its lists must grow.
 const UsualKeys = 6
 

@@ -38,9 +38,21 @@ func (e *Entry) IsCancellation() bool {
 	return e.Form().isReply() && len(body) == 0
 }
 
-// ChargeReply says which budget a reply counts against, and whose share of that, unless the owner is zero.
+// MarkedReply returns the mark that an entry is, if that HoldsReply.
+func (e *Entry) MarkedReply() (m Mark, ok bool) {
+	if e.IsAbsentMark() {
+		m = ReadMark(*e)
+	}
+	return m, m.HoldsReply()
+}
+
+// ChargeReply says which budget a reply counts against, even under a mark, and whose share of that, unless the owner is zero.
 // Other entries stay as they are.
 func (e *Entry) ChargeReply(p room.Purpose, owner uint32) {
+	if m, ok := e.MarkedReply(); ok {
+		m.Intent.ChargeReply(p, owner)
+		e.Value = m.Entry(e.Version).Value
+	}
 	if !e.Form().isReply() {
 		return
 	}

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"bytes"
+
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/basket"
@@ -97,7 +99,10 @@ func open(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 		return errStep
 	}
 	var room [128]byte
-	ruling := participant.Open(tx, args[1], &o)
+	ruling := basket.Ruling{Standing: basket.Deferred} // A loser has no use for a ticket that locks nothing.
+	if vote.Applied() || o.Keep > 0 || !o.Late {
+		ruling = participant.Open(tx, args[1], &o)
+	}
 	if tx.ClosedBy() != nil && ruling.Supersedes() { // A resend gets its saved reply, and has no use for the check.
 		vote = basket.Vote{}
 		tx.ForgetClosure()
@@ -112,9 +117,16 @@ func open(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 
 func decide(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	d, err := decode(args, basket.ReadDecision, func(d *basket.Decision) int { return d.Home })
-	if err == nil {
-		writeRuling(out, participant.Decide(tx, args[1], &d))
+	if err != nil {
+		return err
 	}
+	err = errStep
+	basket.WithClauses(args[3:], func(late []basket.Clause) {
+		if len(late) == len(d.Late.Numbers) {
+			err = nil
+			writeRuling(out, participant.Decide(tx, args[1], &d, late...))
+		}
+	})
 	return err
 }
 
@@ -160,6 +172,9 @@ func position(tx *kv.Txn, _ Args, out *wire.Output) *wire.Error {
 func inSlot(step func(*kv.Txn, basket.Ballot, []basket.Clause) basket.Vote) execFunc {
 	return func(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 		p, err := decode(args, basket.ReadBallot, func(b *basket.Ballot) int { return b.Slot })
+		if hasReply := p.Saving.Keep > 0; hasReply && !bytes.Equal(args[1], p.RequestKey) || !hasReply && len(args) == 3 {
+			return errStep
+		}
 		if err == nil {
 			var room [64]byte
 			var vote basket.Vote
@@ -177,8 +192,10 @@ func inSlot(step func(*kv.Txn, basket.Ballot, []basket.Clause) basket.Vote) exec
 	}
 }
 
+func readSettlement(r *codec.Reader) basket.Settlement { return basket.ReadSettlement(r, r.More) }
+
 func apply(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
-	s, err := decode(args, basket.ReadSettlement, func(s *basket.Settlement) int { return s.Slot })
+	s, err := decode(args, readSettlement, func(s *basket.Settlement) int { return s.Slot })
 	if err == nil {
 		marks.PartsOf(tx).CheckKey(s.Name(), args[1])
 		applies, left := !participant.MayHaveLostItsHome(tx, s.Attempt), 0

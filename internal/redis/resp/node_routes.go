@@ -65,7 +65,7 @@ func encodeMap(routes *meta.Routes, self quorum.NodeID) (etag string, reply []by
 		leaders = binary.BigEndian.AppendUint32(leaders, place)
 		leaders = binary.BigEndian.AppendUint32(leaders, uint32(route.Epoch))
 	}
-	etag = fmt.Sprintf("%016x", xxh3.HashSeed(leaders, xxh3.HashString(strings.Join(addresses, " "))))
+	etag = fmt.Sprintf("%016x.%d", xxh3.HashSeed(leaders, xxh3.HashString(strings.Join(addresses, " "))), routes.State.Cluster.Version)
 	return etag, wire.Encode(false, func(out *wire.Output) { wire.WriteArray(out, etag, addresses, string(leaders)) })
 }
 

@@ -1,0 +1,80 @@
+package participant
+
+import (
+	"github.com/brightgate/tutti/internal/base/codec"
+	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/kv"
+	"github.com/brightgate/tutti/internal/protocol/marks"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
+
+// This file runs a request's late part in its deciding write, and keeps a reply that is away from its home (basket/late.go).
+
+// runLate is for a decision that has its ticket. Unless the clauses have applied, it returns the ruling.
+//
+// The ticket is unspent, so no copy of the decision has committed under any leader. Its marks may go without the word of a quorum.
+func runLate(home kv.Home, request []byte, d *basket.Decision, clauses []basket.Clause) (_ basket.Ruling, applied bool) {
+	tx, away := home.Txn, d.Keep == 0
+	// A loss may have taken the mark of the reply, and a cancel would then not have waited for this write.
+	if !home.MayRunLate() || away && MayHaveLostItsHome(tx, d.Attempt) {
+		return basket.Ruling{Standing: basket.Aborted}, false
+	}
+	turn, before := tx.TurnOf(d.Request(), d.Home, 0), tx.Save()
+	var result basket.Result
+	home.RunLate(func() { result = run(tx, d.Late.Terms, clauses) })
+	refusal, isPremature := basket.Result{Error: result.Error}, false
+	if result.Failed > 0 {
+		refusal.Failed, isPremature = int(d.Late.Numbers[result.Failed-1]), d.Late.AfterDelete && clauses[result.Failed-1].FollowsDeletes()
+	}
+	if d.Late.AfterDelete && result.NeedsClaims {
+		refusal, isPremature = basket.Result{}, true
+	}
+	switch {
+	case tx.Blocked(): // It must not wait, since it has marks that the other may be waiting for.
+		turn.ShowNothing()
+		return basket.Ruling{Standing: basket.Aborted}, false
+	case isPremature, away && !result.Applied():
+		tx.RollBack(before)
+		return basket.Ruling{Standing: basket.Declined, Result: refusal}, false
+	case !result.Applied():
+		home.Spend(true) // For a subscriber, it happens at this very write.
+		tx.ChargeTo(d.Caller)
+		saveResult(tx, request, &d.Saving, &refusal)
+		return basket.Ruling{Standing: basket.Superseded, Result: refusal}, false
+	}
+	var effects table.Effects
+	effects.Join(d.Effect)
+	effects.Join(marks.PartsOf(tx).Basis().Keys.EffectOf(tx.Changes()))
+	if d.Effect = effects.Sum(); away {
+		kv.Raw{Txn: tx}.NameRequest(d.Late.RequestKey)
+	}
+	return basket.Ruling{}, true
+}
+
+// lockOf returns the attempt under which a slot has locked a request's key, for one whose home is elsewhere.
+func lockOf(p basket.Part) kv.Attempt { return marks.AttemptOf(basket.Attempt{ID: p.ID, Home: p.Slot}) }
+
+// draftReply saves one for a prepare to mark, or reports that the request's ticket has gone. The reply lacks its versions. If
+// an operator's verdict applies it, it never gets them, so until then it counts as one from before a loss.
+func draftReply(tx *kv.Txn, p *basket.Ballot) bool {
+	if !tx.PassLock(lockOf(p.Part), p.RequestKey) {
+		return false
+	}
+	if _, found := savedResult(tx, p.RequestKey, &p.Saving); found || tx.Blocked() {
+		return false
+	}
+	saveDated(tx, p.RequestKey, &p.Saving, new(basket.Result), true)
+	return true
+}
+
+// CompleteReply gives a commit's versions to the intent of one of its marks, if that is a reply.
+func CompleteReply(e table.Entry, versions []uint64) (_ table.Entry, isReply bool) {
+	_, reply, isReply := e.SavedReply()
+	if !isReply || len(versions) == 0 {
+		return e, false
+	}
+	r := codec.NewReader(reply)
+	result, when := basket.ReadResult(&r), readDating(&r)
+	result.Versions, when.passed = versions, false
+	return withReply(e, reply, &result, when), true
+}

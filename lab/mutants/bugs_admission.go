@@ -72,7 +72,7 @@ var sequenceBugs = []mutant{
 	{"sequence-mixes-terms", "two baskets overlap though they want different values of a key",
 		[]edit{{"protocol/admission", "st.role == earlier.role && st.terms == earlier.terms", "st.role == earlier.role"}}},
 	{"refusal-before-a-release", "a take is refused while an earlier release is under way",
-		[]edit{{"protocol/basket", "r.Clauses[outcome.Failed-1].followsDeletes()", "false"}}},
+		[]edit{{"protocol/basket", "r.Clauses[outcome.Failed-1].FollowsDeletes()", "false"}}},
 	{"take-ignores-a-release", "a basket is not told that an earlier one releases a claim in its slot",
 		[]edit{{"protocol/admission", "AfterDelete: a.freeing != nil", "AfterDelete: false"}}},
 	{"later-rival-wins", "a basket that is tried beside earlier ones for its seat gets that",

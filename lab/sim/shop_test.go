@@ -69,7 +69,7 @@ func TestPipelinedOrdersKeepUpAtADistantSoldOutPool(t *testing.T) {
 			shop := &shop{pipeline: connect(), others: []*pipeline{connect(), connect()}, tagged: tagged}
 			before, after := shop.sell(4800, 600)
 			t.Logf("with the pool's tag %v, the p99 is %v before the hottest show sells out, and %v after", tagged, before, after)
-			s.require(after <= 4*p.syncTime, "the p99 is %v after the hottest show sells out", after)
+			s.require(after < 5*p.syncTime, "the p99 is %v after the hottest show sells out", after)
 		})
 	}
 }

@@ -40,6 +40,8 @@ var lateBugs = []mutant{
 		[]edit{{"protocol/participant", "kind = applyReply", "part.Reply = nil"}}},
 	{"away-reply-looks-whole", "a reply that a verdict has applied is given without its versions",
 		[]edit{{"protocol/participant", "new(basket.Result), true)", "new(basket.Result), false)"}}},
+	{"away-reply-goes-with-a-verdict", "a cancel says null, although the late part may have survived a loss",
+		[]edit{{"protocol/participant", "\t\tkeepDraft(tx)\n", ""}}},
 	{"away-reply-is-free", "replies that are away pass their user's share",
 		[]edit{{"protocol/ensemble", "change = &m.Intent", "_ = m"}}},
 	{"away-reply-refuses-a-payment", "a user who has spent that share cannot confirm its holds",

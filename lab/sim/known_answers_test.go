@@ -131,3 +131,39 @@ func TestKnownK31AReleaseWaitsForTheOrdersAtASoldOutPool(t *testing.T) {
 	}
 	knownbug.Expect(t, "K31", failure)
 }
+
+// A pool's holds end every 5 ms, and ten orders come for each. They also take from another pool, which is the one that decides them.
+func TestKnownS65LosersRunOutOfTimeAtAWatchedSecondPoolIfCommitsAreSlow(t *testing.T) {
+	t.Parallel()
+	const holds = 500
+	sellAgain := func(watched bool) (failure error) {
+		p := fleetOf(3, 3, 2)
+		p.syncTime = 60 * ms
+		tell(t, p, func(s *story) {
+			s.settle()
+			s.exchange(fmt.Sprint("POOL.SET {b}pool ", holds))
+			start := s.now + time.Minute
+			for i := range holds {
+				s.exchange(fmt.Sprintf("POOL.TAKE {b}pool {b}old%d 1 PX %d", i, (start-s.now+time.Duration(i)*5*ms)/ms))
+			}
+			if s.pass(start - s.now); watched {
+				s.watchRow()
+			}
+			c := &caller{w: s.world, findsRoom: true, patience: 200 * ms}
+			for i := range 4 * holds {
+				c.do(strings.Fields(fmt.Sprintf("CAS.DO {a}r%d TAKE {a}pool {a}new%[1]d 1 OF 9999 TAKE {b}pool {b}new%[1]d 1", i)), gatewaysPatience, func(_ any, err error) {
+					if err != nil {
+						failure = fmt.Errorf("order %d gets %w", i, err)
+					}
+				})
+				s.pass(5 * ms / 4)
+			}
+			s.await("all are answered", func() bool { return c.underWay == 0 })
+		})
+		return failure
+	}
+	if err := sellAgain(false); err != nil {
+		t.Fatalf("even without a subscriber, %v", err)
+	}
+	knownbug.Expect(t, "S65", sellAgain(true))
+}

@@ -271,23 +271,25 @@ func TestAFeedNamesTheRequestOfALatePart(t *testing.T) {
 	})
 }
 
-func TestAReplyThatAVerdictAppliesSaysLost(t *testing.T) {
+func TestAReplyThatAVerdictSettlesSaysLost(t *testing.T) {
 	t.Parallel()
-	withLateParts(t, calm(7, 1), farRequests, func(s *story, cast []*node, request string) {
-		s.move(1, cast[3:]...)
-		s.settle()
-		_, steps := s.upToLateDecision(lateHold(request))
-		s.answer(steps[0])
-		s.loseMost(cast[:3]...)
-		s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
-		s.pass(s.leases(20))
-		s.require(s.exchange("CAS.CANCEL "+request).outcome == kv.Undecided, "a cancel guesses the request's fate")
-		s.require(s.rule(s.doubts()[0], true), "the verdict is refused")
-		s.await("the marks are settled", s.unmarked)
-		s.requireAnswer("EXISTS {a}seat", "1")
-		s.requireAnswer("CAS.CANCEL "+request, "LOST")
-		s.requireAnswer(lateHold(request), "LOST")
-	})
+	for _, apply := range []bool{false, true} {
+		withLateParts(t, calm(7, 1), farRequests, func(s *story, cast []*node, request string) {
+			s.move(1, cast[3:]...)
+			s.settle()
+			_, steps := s.upToLateDecision(lateHold(request))
+			s.answer(steps[0])
+			s.loseMost(cast[:3]...)
+			s.order(root.AcceptLoss([]quorum.EnsembleID{0}, s.second()))
+			s.pass(s.leases(20))
+			s.require(s.exchange("CAS.CANCEL "+request).outcome == kv.Undecided, "a cancel guesses the request's fate")
+			s.require(s.rule(s.doubts()[0], apply), "the verdict is refused")
+			s.await("the marks are settled", s.unmarked)
+			s.requireAnswer("EXISTS {a}seat", map[bool]string{false: "0", true: "1"}[apply])
+			s.requireAnswer("CAS.CANCEL "+request, "LOST")
+			s.requireAnswer(lateHold(request), "LOST")
+		})
+	}
 }
 
 // The home hears of a loss just before the decision comes. A cancel may have found no mark, and said that no copy will apply.

@@ -67,6 +67,19 @@ func draftReply(tx *kv.Txn, p *basket.Ballot) bool {
 	return true
 }
 
+// keepDraft follows the release of a part whose home may have been lost. The late part may have survived there, whatever the
+// verdict, so a cancel must not say that nothing has applied.
+func keepDraft(tx *kv.Txn) {
+	raw := kv.Raw{Txn: tx}
+	for _, change := range tx.Changes() {
+		stored, _ := raw.Basis().Keys.Get(change.Key)
+		if m, found := stored.MarkedReply(); found && !raw.Ended(m.Intent) {
+			m.Intent.Version = tx.Version()
+			raw.Change(m.Intent)
+		}
+	}
+}
+
 // CompleteReply gives a commit's versions to the intent of one of its marks, if that is a reply.
 func CompleteReply(e table.Entry, versions []uint64) (_ table.Entry, isReply bool) {
 	_, reply, isReply := e.SavedReply()

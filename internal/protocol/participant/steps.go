@@ -129,7 +129,9 @@ func MayHaveLostItsHome(tx *kv.Txn, a basket.Attempt) bool {
 // ReleasePart takes a part's locks or marks away, and puts back what they held.
 func ReleasePart(tx *kv.Txn, p basket.Part) {
 	tx.Unlock(marks.AttemptOf(p.Attempt), p.Number)
-	marks.PartsOf(tx).Settle(p.Name(), false, 0)
+	if marks.PartsOf(tx).Settle(p.Name(), false, 0); MayHaveLostItsHome(tx, p.Attempt) {
+		keepDraft(tx)
+	}
 }
 
 // ApplyPart replaces a part's marks by their intents. It applies the other parts of its commit in the same write, if they are in this

@@ -12,6 +12,7 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/quorum"
 	"github.com/brightgate/tutti/internal/protocol/quota"
 	"github.com/brightgate/tutti/internal/protocol/root"
+	"github.com/brightgate/tutti/internal/protocol/watch/frame"
 )
 
 // These stories are about requests whose deciding write takes from {b}pool, in ensemble 0. The request's key is in the pool's
@@ -362,4 +363,77 @@ func TestALateTakeAfterADeleteSavesNoRefusal(t *testing.T) {
 		s.exchange("POOL.SET {b}pool 1")
 		s.requireAnswer(lateHold(request)+" MAX 99", "[1 ")
 	})
+}
+
+func TestAResendThatWaitsForAMarkedReplyGetsItHoweverShortItsKeep(t *testing.T) {
+	t.Parallel()
+	withLateParts(t, calm(4, 1), farRequests, func(s *story, _ []*node, request string) {
+		line := lateHold(request + " KEEP 200")
+		_, steps := s.upToLateDecision(line)
+		s.answer(steps[0])
+		reply := s.ask(replaying, line)
+		s.require(reply == s.heldReply(), "the resend gets %s", reply)
+		s.pass(250 * ms)
+		s.requireAnswer("EXISTS "+request, "0")
+	})
+}
+
+func TestAClosedPrefixKeepsNoResendFromAMarkedReply(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{"{a}seat", "{a}"} {
+		withLateParts(t, calm(4, 1), []string{"{a}r"}, func(s *story, _ []*node, request string) {
+			_, steps := s.upToLateDecision(lateHold(request))
+			s.answer(steps[0])
+			closeAll := func(list ...kv.Closure) {
+				s.leader(1).runOp(1, opFunc(func(tx *kv.Txn) { kv.Raw{Txn: tx}.SetClosures(kv.Closures{List: list}) }), 0, func(kv.Outcome) {})
+				s.pass(10 * ms)
+			}
+			closeAll(kv.Closure{Job: kv.Job{Prefix: []byte(prefix)}})
+			s.require(s.exchange("GET {a}seat2").outcome == kv.PrefixClosed && !s.unmarked(), "the story needs a closed prefix, and marks")
+			s.requireAnswer(lateHold(request), "[1 ")
+			closeAll()
+		})
+	}
+}
+
+// Each fan has a ticket in the watched row for as long as she has one of the pool's few units. Their requests overlap without a gap.
+func TestASubscriberKeepsUpWithLateOrdersAndNeverSeesTheirPoolOversold(t *testing.T) {
+	t.Parallel()
+	const units = 5
+	for _, tag := range []string{"", "{a}", "{b}"} {
+		p := calm(3, 3)
+		p.latency, p.syncTime = ms, ms
+		tell(t, p, func(s *story) {
+			s.settle()
+			s.exchange(fmt.Sprint("POOL.SET {a}pool ", units))
+			watcher, heardAt, end, orders := s.watchRowFrom("door"), s.now, s.now+3*time.Second, 0
+			watcher.check = func(frame.Frame) {
+				s.require(len(watcher.keys) <= units, "the subscriber has %d tickets", len(watcher.keys))
+				heardAt = s.now
+			}
+			c := &caller{w: s.world, findsRoom: true}
+			var order func(any, error)
+			order = func(any, error) {
+				orders++
+				fill := strings.NewReplacer("#", fmt.Sprint(orders), "@", tag).Replace
+				if s.now < end {
+					c.do(strings.Fields(fill("CAS.DO @hold# SET {b}door# x TAKE {a}pool {a}# 1")), time.Minute, func(reply any, _ error) {
+						if reply.([]any)[0] == int64(1) {
+							c.do(strings.Fields(fill("CAS.DO @free# IFEQ {b}door# x DEL {b}door# DEL {a}#")), time.Minute, order)
+						} else {
+							order(nil, nil)
+						}
+					})
+				}
+			}
+			for range 4 * units {
+				order(nil, nil)
+			}
+			for ; s.now < end; s.pass(ms) {
+				watcher.history()
+				s.require(s.now-heardAt < 150*ms, "the subscriber has heard nothing for %v", s.now-heardAt)
+			}
+			s.await("all are answered", func() bool { return c.underWay == 0 })
+		})
+	}
 }

@@ -133,8 +133,7 @@ func (b *Backup) settled(e table.Entry) (_ table.Entry, restored bool) {
 		reply, _ = noted.([]uint64)
 		return found
 	})
-	e, _ = participant.CompleteReply(e, reply)
-	return e, restored
+	return participant.CompleteReply(e, reply), restored
 }
 
 func scan(ctx context.Context, dir string, want File, check func(int, blockSum) error, visit func(table.Entry)) error {

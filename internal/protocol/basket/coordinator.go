@@ -71,6 +71,8 @@ type Coordinator struct {
 	decision Decision
 	opening
 	lateness
+	// pools is nil unless the sender knows of shared ones in the slot of the part that could be late.
+	pools *slotOfPools
 	// numbered is the Number of the last prepare.
 	numbered uint64
 	// credit is that of the prepares under way.
@@ -299,7 +301,7 @@ func (c *Coordinator) poll(s Step) {
 				b.Slots = append(b.Slots, uint64(c.parts[i].Slot))
 			}
 		}
-		if c.holdsReply(p) {
+		if b.HasLate = c.late != nil; c.holdsReply(p) {
 			b.Saving = c.decision.Saving
 		}
 	}

@@ -31,12 +31,20 @@ func (c *Coordinator) readPositions() {
 		case ensemble == c.ensembleOf(c.attempt().Home):
 			// The request and its saved reply are then one write.
 			c.setPosition(ensemble, DecidingWrite)
+		case c.late != nil:
+			// It holds none of that part's keys, and so cannot be taken to have happened before its decision.
+			c.pools.notePositions(mostPositions)
+			c.beginAgain()
+			return
 		default:
 			c.awaited++
 			c.sendPart(Step{Command: PositionCommand, part: from}, nil)
 		}
 	}
-	if c.awaited == 0 {
+	if c.awaited > 0 {
+		c.pools.notePositions(+1)
+	} else {
+		c.pools.notePositions(-1)
 		c.decide(c.gather())
 	}
 }

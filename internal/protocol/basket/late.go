@@ -63,6 +63,11 @@ func (c *Coordinator) chooseLate() {
 	if late == nil || len(c.parts) == 1 && late.Slot == c.decision.Home {
 		return
 	}
+	// Where subscribers need positions, a late part is kept for those who would leave a scarce pool undecided.
+	const changesAmounts = 1<<Take | 1<<Delete | 1<<Resize
+	if c.pools = r.Plenty.poolsOf(late.Slot); c.pools.needPositions() && (c.pools.ample.Load() || late.verbs&changesAmounts == 0) {
+		return
+	}
 	late.late, c.late, c.host.Home, c.away = true, late.clauses, late.Slot, late.Slot != c.decision.Home
 	if at, found := slices.BinarySearchFunc(c.parts, c.decision.Home, func(p part, slot int) int { return p.Slot - slot }); !found {
 		c.parts = slices.Insert(c.parts, at, part{CommittedPart: CommittedPart{PartID: PartID{Slot: c.decision.Home}}})
@@ -75,7 +80,7 @@ func (c *Coordinator) gainOf(p *part) (gain int) {
 	case slices.ContainsFunc(p.clauses, func(i int) bool { return c.request.Clauses[i].takesFromMany() }):
 		c.request.Plenty.noteSlot(p.Slot)
 		gain = 4
-	case p.verbs&changesClaims != 0 && c.request.Plenty.hasSlot(p.Slot):
+	case p.verbs&changesClaims != 0 && c.request.Plenty.poolsOf(p.Slot) != nil:
 		gain = 2
 	}
 	if p.Slot == c.decision.Home && (gain > 0 || p.verbs&^(changesClaims|1<<Take) == 0) {
@@ -118,8 +123,13 @@ func (c *Coordinator) prepareAfterAll() {
 func (c *Coordinator) stop() {
 	if c.late == nil || c.now >= c.timeout || NeedAbsence(c.request.Clauses) {
 		c.giveUp()
-		return
+	} else {
+		c.beginAgain()
 	}
+}
+
+// beginAgain starts an attempt that prepares every part.
+func (c *Coordinator) beginAgain() {
 	c.releaseAll()
 	c.prepareAfterAll()
 	c.stopped = false

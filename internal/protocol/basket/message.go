@@ -142,8 +142,10 @@ type Ballot struct {
 	Wait time.Duration
 	// Waited is the Request's.
 	Waited time.Duration
-	// Saving is for a prepare that is to mark the RequestKey too, whose reply is away from its home. It needs cluster version 4.
-	Saving Saving
+	// HasLate is set in the prepares of a request with such a part, and needs cluster version 4. Saving is for the one of
+	// those that is to mark the RequestKey too, whose reply is away from its home.
+	HasLate bool
+	Saving  Saving
 }
 
 // Append encodes b.
@@ -151,7 +153,7 @@ func (b *Ballot) Append(to []byte) []byte {
 	to = b.Terms.append(b.Part.Append(to))
 	to = appendNumbers(codec.AppendUint(codec.AppendUint(codec.AppendInt(codec.AppendUint(to, b.Room), b.Age), b.Queuing), b.Rank), b.Slots)
 	to = codec.AppendUint(codec.AppendBytes(codec.AppendUint(to, b.Credit), b.RequestKey), uint64(b.Wait))
-	if to = codec.AppendUint(to, uint64(b.Waited)); b.Saving.Keep > 0 {
+	if to = codec.AppendUint(to, uint64(b.Waited)); b.HasLate {
 		to = b.Saving.append(to)
 	}
 	return to
@@ -160,8 +162,8 @@ func (b *Ballot) Append(to []byte) []byte {
 // ReadBallot decodes what Ballot.Append wrote.
 func ReadBallot(r *codec.Reader) Ballot {
 	b := Ballot{ReadPart(r), readTerms(r), r.UintUpTo(math.MaxInt), time.Duration(r.Int()), Queuing(r.UintUpTo(int(Stay))), r.Uint(), readNumbers(r),
-		r.UintUpTo(MaxClauses * MaxReserve), r.Bytes(), time.Duration(r.UintUpTo(int(LongestWait))), time.Duration(r.UintUpTo(math.MaxInt)), Saving{}}
-	if r.More() {
+		r.UintUpTo(MaxClauses * MaxReserve), r.Bytes(), time.Duration(r.UintUpTo(int(LongestWait))), time.Duration(r.UintUpTo(math.MaxInt)), r.More(), Saving{}}
+	if b.HasLate {
 		b.Saving = readSaving(r)
 	}
 	r.Require(len(b.Slots) <= MaxSlots && !slices.ContainsFunc(b.Slots, func(s uint64) bool { return s >= slot.Count }))

@@ -14,18 +14,40 @@ type Plenty struct {
 	pools [256]atomic.Uint64
 	// losses rises with each request that is refused and falls with each that applies, between zero and mostLosses.
 	losses atomic.Int32
-	// slots has those of the latest pools that many take from, each plus one.
-	slots [1024]atomic.Int32
+	// slots has those of the latest pools that many take from.
+	slots [1024]slotOfPools
 }
 
-// hasSlot and noteSlot may be called on nil.
-func (p *Plenty) hasSlot(slot int) bool {
-	return p != nil && p.slots[slot%len(p.slots)].Load() == int32(slot+1)
+type slotOfPools struct {
+	// number is that of the slot, plus one.
+	number atomic.Int32
+	// positions rises with each of its requests that needs any and falls with each other, between zero and mostPositions.
+	positions atomic.Int32
+	// ample is set if the last take has left plenty.
+	ample atomic.Bool
+}
+
+const mostPositions = 32
+
+// poolsOf returns nil for a slot that has none. It and the next three may be called on nil.
+func (p *Plenty) poolsOf(slot int) *slotOfPools {
+	if p == nil || p.slots[slot%len(p.slots)].number.Load() != int32(slot+1) {
+		return nil
+	}
+	return &p.slots[slot%len(p.slots)]
 }
 
 func (p *Plenty) noteSlot(slot int) {
-	if p != nil && !p.hasSlot(slot) {
-		p.slots[slot%len(p.slots)].Store(int32(slot + 1))
+	if p != nil && p.poolsOf(slot) == nil {
+		p.slots[slot%len(p.slots)].number.Store(int32(slot + 1))
+	}
+}
+
+func (s *slotOfPools) needPositions() bool { return s != nil && s.positions.Load() > mostPositions/2 }
+
+func (s *slotOfPools) notePositions(more int32) {
+	if s != nil {
+		s.positions.Store(min(max(s.positions.Load()+more, 0), mostPositions))
 	}
 }
 
@@ -90,6 +112,9 @@ func (c *Coordinator) notePlenty(p *part) {
 	for i, left := range p.vote.Left[:min(len(p.vote.Left), len(p.clauses))] {
 		if take := &c.request.Clauses[p.clauses[i]]; take.takesFromMany() {
 			c.request.Plenty.Hint(take.Pool).Note(left/ample >= take.Number)
+			if pools := c.request.Plenty.poolsOf(p.Slot); pools != nil {
+				pools.ample.Store(left/ample >= take.Number)
+			}
 		}
 	}
 }

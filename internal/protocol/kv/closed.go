@@ -195,7 +195,8 @@ func (cs *Closures) Find(wanted func(Job) bool) *Job {
 func (tx *Txn) meetsClosure(key []byte) {
 	b := &tx.basis
 	if c := b.Closed.Of(key, tx.Pass.Early); c != nil && tx.closedBy == nil && tx.urgency != Settling {
-		if e, _ := b.get(key, 0); e.Kind != table.Saved || b.Horizon.Ends(e) || b.Now.Reaches(e.Expiry.Due()) {
+		e, _ := b.get(key, 0)
+		if _, isDraft := e.MarkedReply(); !isDraft && (e.Kind != table.Saved || b.Horizon.Ends(e) || b.Now.Reaches(e.Expiry.Due())) {
 			tx.closedBy = &c.Job
 		}
 	}

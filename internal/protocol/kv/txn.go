@@ -427,6 +427,8 @@ type Audience interface {
 	Watches(key []byte) bool
 	// InDoubt is true if any of them waits for the fate of a part or of a ticket, and may be otherwise too.
 	InDoubt() bool
+	// IsChained is true if parts without a position have kept one of their messages from ending for long.
+	IsChained() bool
 	// Settles is told the fate of a part, which the changes do not show if its keys have ended, and its position or zero.
 	// The write may yet be dropped.
 	Settles(part []byte, committed bool, position table.Seq)

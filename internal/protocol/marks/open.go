@@ -86,6 +86,7 @@ type OpenParts struct {
 	horizon *table.Horizon
 	// opened counts the doubts that have begun.
 	opened uint64
+	chain  chain
 	tx     *kv.Txn
 }
 
@@ -176,6 +177,7 @@ func (ds *OpenParts) Follow(seq table.Seq, changes []table.Entry, keys *table.Ta
 			if old := ds.parts[string(change.Key)]; old != nil {
 				delete(ds.parts, string(change.Key))
 				ds.dropFirmPools(old)
+				ds.noteSettled(old)
 				events = append(events, PartEvent{OpenPart: &old.OpenPart, Kind: PartSettles, Hindsight: &old.Hindsight})
 			}
 		}

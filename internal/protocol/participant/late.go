@@ -1,6 +1,8 @@
 package participant
 
 import (
+	"cmp"
+
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/kv"
@@ -54,8 +56,8 @@ func runLate(home kv.Home, request []byte, d *basket.Decision, clauses []basket.
 // lockOf returns the attempt under which a slot has locked a request's key, for one whose home is elsewhere.
 func lockOf(p basket.Part) kv.Attempt { return marks.AttemptOf(basket.Attempt{ID: p.ID, Home: p.Slot}) }
 
-// draftReply saves one for a prepare to mark, or reports that the request's ticket has gone. The reply lacks its versions. If
-// an operator's verdict applies it, it never gets them, so until then it counts as one from before a loss.
+// draftReply saves one for a prepare to mark, or reports that the request's ticket has gone. The draft has its KEEP in place of
+// the versions. After an operator's verdict it never gets those, so until then it counts as a reply from before a loss.
 func draftReply(tx *kv.Txn, p *basket.Ballot) bool {
 	if !tx.PassLock(lockOf(p.Part), p.RequestKey) {
 		return false
@@ -63,31 +65,34 @@ func draftReply(tx *kv.Txn, p *basket.Ballot) bool {
 	if _, found := savedResult(tx, p.RequestKey, &p.Saving); found || tx.Blocked() {
 		return false
 	}
-	saveDated(tx, p.RequestKey, &p.Saving, new(basket.Result), true)
+	saveDated(tx, p.RequestKey, &p.Saving, &basket.Result{Versions: []uint64{uint64(p.Saving.Keep.Microseconds())}}, true)
 	return true
 }
 
-// keepDraft follows the release of a part whose home may have been lost. The late part may have survived there, whatever the
-// verdict, so a cancel must not say that nothing has applied.
-func keepDraft(tx *kv.Txn) {
+// keepReply follows the settling of some parts, and saves the reply that one of their marks has held, if any. Its KEEP starts
+// afresh, since the copies that came within that may have been waiting for the mark.
+func keepReply(tx *kv.Txn, versions []uint64) {
 	raw := kv.Raw{Txn: tx}
 	for _, change := range tx.Changes() {
 		stored, _ := raw.Basis().Keys.Get(change.Key)
-		if m, found := stored.MarkedReply(); found && !raw.Ended(m.Intent) {
-			m.Intent.Version = tx.Version()
-			raw.Change(m.Intent)
+		if m, found := stored.MarkedReply(); found {
+			_, draft, _ := m.Intent.SavedReply()
+			r := codec.NewReader(draft)
+			reply := CompleteReply(m.Intent, versions)
+			reply.Version, reply.Expiry = cmp.Or(change.Version, tx.Version()), tx.After(int64(basket.ReadResult(&r).Versions[0])).Unreserved()
+			raw.Change(reply)
 		}
 	}
 }
 
-// CompleteReply gives a commit's versions to the intent of one of its marks, if that is a reply.
-func CompleteReply(e table.Entry, versions []uint64) (_ table.Entry, isReply bool) {
+// CompleteReply gives a commit's versions, if it has any, to the intent of one of its marks, if that is a reply.
+func CompleteReply(e table.Entry, versions []uint64) table.Entry {
 	_, reply, isReply := e.SavedReply()
 	if !isReply || len(versions) == 0 {
-		return e, false
+		return e
 	}
 	r := codec.NewReader(reply)
 	result, when := basket.ReadResult(&r), readDating(&r)
 	result.Versions, when.passed = versions, false
-	return withReply(e, reply, &result, when), true
+	return withReply(e, reply, &result, when)
 }

@@ -130,7 +130,7 @@ func MayHaveLostItsHome(tx *kv.Txn, a basket.Attempt) bool {
 func ReleasePart(tx *kv.Txn, p basket.Part) {
 	tx.Unlock(marks.AttemptOf(p.Attempt), p.Number)
 	if marks.PartsOf(tx).Settle(p.Name(), false, 0); MayHaveLostItsHome(tx, p.Attempt) {
-		keepDraft(tx)
+		keepReply(tx, nil) // The late part may have survived there, so a cancel must not say that nothing has applied.
 	}
 }
 
@@ -152,10 +152,8 @@ func ApplyPart(tx *kv.Txn, s basket.Settlement) (left int) {
 		other.Number = s.With[0]
 		apply(other)
 	}
-	for i := 0; i < len(tx.Changes()) && len(s.Reply) > 0; i++ {
-		if reply, isReply := CompleteReply(tx.Changes()[i], s.Reply); isReply {
-			kv.Raw{Txn: tx}.Change(reply)
-		}
+	if len(s.Reply) > 0 || MayHaveLostItsHome(tx, s.Attempt) {
+		keepReply(tx, s.Reply)
 	}
 	if applied != inAll {
 		var note [64]byte

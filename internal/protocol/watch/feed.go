@@ -148,6 +148,9 @@ func (f *Feed) HearsOfEnd(e table.Entry) bool {
 // InDoubt implements kv.Audience.
 func (f *Feed) InDoubt() bool { return f.doubts.IsOpen() }
 
+// IsChained implements kv.Audience.
+func (f *Feed) IsChained() bool { return f.doubts.IsChained() }
+
 // Settles implements kv.Audience.
 func (f *Feed) Settles(part []byte, committed bool, position table.Seq) {
 	f.doubts.Settles(part, committed, position)

@@ -103,7 +103,7 @@ func open(tx *kv.Txn, args Args, out *wire.Output) *wire.Error {
 	if vote.Applied() || o.Keep > 0 || !o.Late {
 		ruling = participant.Open(tx, args[1], &o)
 	}
-	if tx.ClosedBy() != nil && ruling.Supersedes() { // A resend gets its saved reply, and has no use for the check.
+	if tx.ClosedBy() != nil && (ruling.Supersedes() || tx.Blocked()) { // A resend gets its saved reply, or waits for the mark of that, and has no use for the check.
 		vote = basket.Vote{}
 		tx.ForgetClosure()
 	}

@@ -1,0 +1,37 @@
+package marks
+
+import "github.com/brightgate/tutti/internal/protocol/table"
+
+// A part that is applied without a position joins all the writes since its prepare into one message. That must then wait for the
+// parts that are still open, and those may be applied without one too. A chain follows such a message, in links that each last as long as a part.
+type chain struct {
+	// links is zero unless a message is waiting for the parts that began up to the write joined.
+	links int
+	// The present link ends with the parts that began up to linked.
+	joined, linked table.Seq
+}
+
+// mostLinks is how long a chain may get before new parts need positions. It then ends within two more.
+const mostLinks = 3
+
+// noteSettled is given a part that is no longer open.
+func (ds *OpenParts) noteSettled(d *followedPart) {
+	c := &ds.chain
+	if d.Applied && d.Position == 0 {
+		c.joined = ds.seq
+	} else if c.links == 0 {
+		return
+	}
+	oldest := ds.seq + 1
+	for _, open := range ds.parts {
+		oldest = min(oldest, open.began)
+	}
+	if oldest > c.joined {
+		*c = chain{}
+	} else if oldest > c.linked {
+		c.links, c.linked = c.links+1, ds.seq
+	}
+}
+
+// IsChained reports whether messages might never end if one more part had no position. The spans of refusals could bridge any gap.
+func (ds *OpenParts) IsChained() bool { return ds.chain.links >= mostLinks || len(ds.locks) > 0 }

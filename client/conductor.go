@@ -160,6 +160,9 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 	}
 	for i := range steps {
 		d.metRival = d.metRival || steps[i].After > 0 || steps[i].Waits
+		if steps[i].Command == basket.OpenCommand && d.trouble != nil {
+			d.trouble, d.paused = nil, true // What has stopped one attempt says nothing of the next.
+		}
 	}
 	if call != nil {
 		d.client.conductors.holds.follow(d, steps, ends, b.now)

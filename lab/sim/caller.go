@@ -236,7 +236,7 @@ func (c *caller) conduct(request *basket.Request, several basket.Several, timeou
 	w := c.w
 	request.Room, request.Plenty = basket.MaxRoom, &c.plenty
 	request.Ensembles, request.LastLoss = w.ensembles, c.pass.Generation
-	request.MayBeLate = !c.preparesAll && w.latest.Cluster.Version >= compat.V4
+	request.MayBeLate = !c.preparesAll && !w.preparesAll && w.latest.Cluster.Version >= compat.V4
 	var seed [16]byte
 	binary.BigEndian.PutUint64(seed[8:], w.rand.Uint64())
 	co := &coordination{caller: c, machine: basket.NewCoordinator(request, seed, timeout), several: several, request: request.Key, began: w.now, deadline: w.now + timeout, done: done}
@@ -286,7 +286,11 @@ func (co *coordination) proceed(steps []basket.Step) {
 // suffer returns for how long the one step is held up.
 func (co *coordination) suffer(step basket.Step) (late time.Duration) {
 	w, what := co.w, noMishap
-	if co.mishap != nil && !co.dead {
+	chances := 1
+	if step.Command == basket.PositionCommand {
+		chances = 8 // Few requests have such a step.
+	}
+	for ; chances > 0 && what == noMishap && co.mishap != nil && !co.dead; chances-- {
 		what = co.mishap()
 	}
 	if what == noMishap {

@@ -12,6 +12,8 @@ import (
 // params is what one seed makes of the world. Each seed turns only some faults on, and at its
 // own rates, because faults in full mixture mask each other: nothing gets far enough to go wrong.
 type params struct {
+	// preparesAll is that of every caller.
+	preparesAll                      bool
 	founders, peers, ensembles, keys int
 	lease, healAfter                 time.Duration
 	noPush                           bool

@@ -31,16 +31,16 @@ func TestAShopOnOneConnection(t *testing.T) {
 	})
 }
 
-// Every part is prepared here, as by a gateway of 0.5. The losers of a wave wait at their gateway, so their pool's leader often sees no taker. Were it to sweep then, the holds that end
+// Where every part is prepared, the losers of a wave wait at their gateway, so their pool's leader often sees no taker. Were it to sweep then, the holds that end
 // would come back one by one, and each would have all the losers check again. So they would if a page that shows what is left ended them.
 func TestHoldsThatEndComeBackTogetherForOneConnection(t *testing.T) {
 	t.Parallel()
 	const commit = 20 * ms
 	p := calm(3, 3)
 	p.ensembles, p.syncTime, p.latency, p.lease = 64, commit, ms/4, admin.DefaultLease
-	tell(t, p, func(s *story) {
+	tellEitherWay(t, p, func(s *story) {
 		s.settle()
-		shop := &shop{pipeline: &pipeline{story: s, faults: true, caller: &caller{w: s.world, preparesAll: true, pass: replaying, findsRoom: true, patience: 200 * ms}}}
+		shop := &shop{pipeline: &pipeline{story: s, faults: true, caller: &caller{w: s.world, pass: replaying, findsRoom: true, patience: 200 * ms}}}
 		var poll func()
 		poll = func() {
 			if len(shop.orders) < 4800 {
@@ -69,7 +69,7 @@ func TestPipelinedOrdersKeepUpAtADistantSoldOutPool(t *testing.T) {
 			shop := &shop{pipeline: connect(), others: []*pipeline{connect(), connect()}, tagged: tagged}
 			before, after := shop.sell(4800, 600)
 			t.Logf("with the pool's tag %v, the p99 is %v before the hottest show sells out, and %v after", tagged, before, after)
-			s.require(after < 5*p.syncTime, "the p99 is %v after the hottest show sells out", after)
+			s.require(after <= 4*p.syncTime, "the p99 is %v after the hottest show sells out", after)
 		})
 	}
 }

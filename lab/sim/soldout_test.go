@@ -12,8 +12,6 @@ import (
 	"github.com/brightgate/tutti/internal/protocol/kv"
 )
 
-// These callers prepare every part, as a gateway of 0.5 does, or any for an order's second pool. So the pool is undecided.
-
 // A show has sold out, and its seat map is watched. Every 4 ms one hold ends and another is released, and ten orders
 // come for each. However long a commit takes, every order must be answered within a few of them.
 func TestOrdersAtASoldOutShowAreAnsweredWithinAFewCommits(t *testing.T) {
@@ -21,7 +19,7 @@ func TestOrdersAtASoldOutShowAreAnsweredWithinAFewCommits(t *testing.T) {
 	for _, commit := range []time.Duration{4 * ms, 12 * ms, 24 * ms} {
 		p := calm(3, 3)
 		p.latency, p.syncTime = commit/8, commit
-		tell(t, p, func(s *story) {
+		tellEitherWay(t, p, func(s *story) {
 			s.settle()
 			waits := s.sellAgain(300, 4*ms, 10, 0)
 			t.Logf("with commits of %v, the p50 is %v, the p99 %v and the longest %v", commit, waits[len(waits)/2], waits[len(waits)*99/100], slices.Max(waits))
@@ -35,7 +33,7 @@ func TestOrdersAtASoldOutShowAreAnsweredWhenCommitsAreDistant(t *testing.T) {
 	t.Parallel()
 	p := calm(3, 3)
 	p.latency, p.syncTime, p.lease = ms, 60*ms, admin.DefaultLease
-	tell(t, p, func(s *story) {
+	tellEitherWay(t, p, func(s *story) {
 		s.settle()
 		longest := slices.Max(s.sellAgain(150, 40*ms, 8, 0))
 		s.require(longest < 16*p.syncTime, "an order waits for %v", longest)
@@ -47,7 +45,7 @@ func TestExchangesDoNotStallASoldOutShow(t *testing.T) {
 	t.Parallel()
 	p := calm(3, 3)
 	p.latency, p.syncTime = ms/2, 4*ms
-	tell(t, p, func(s *story) {
+	tellEitherWay(t, p, func(s *story) {
 		s.settle()
 		longest := slices.Max(s.sellAgain(300, 4*ms, 10, 15))
 		s.require(longest < 32*p.syncTime, "an order waits for %v", longest)
@@ -57,7 +55,7 @@ func TestExchangesDoNotStallASoldOutShow(t *testing.T) {
 // sellAgain returns how long the orders have waited, in ascending order. The pool's ensemble has no seat, but is watched for some.
 // Some of the releases are exchanges, which take their unit again.
 func (s *story) sellAgain(rounds int, gap time.Duration, ordersPerRound, exchanges int) (waits []time.Duration) {
-	c, won := &caller{w: s.world, preparesAll: true, findsRoom: true, patience: 200 * ms}, 0
+	c, won := &caller{w: s.world, findsRoom: true, patience: 200 * ms}, 0
 	send := func(line string, done func(applied bool)) {
 		began := s.now
 		c.do(strings.Fields(line), gatewaysPatience, func(reply any, err error) {
@@ -144,7 +142,7 @@ func TestLosersAreToldWhileHoldersKeepChangingTheirClaims(t *testing.T) {
 	for _, change := range []string{"PERSIST {b}held#", "PEXPIRE {b}held# 600000", "RESIZE {b}held# 1"} {
 		p := calm(3, 3)
 		p.latency, p.syncTime = ms, 8*ms
-		tell(t, p, func(s *story) {
+		tellEitherWay(t, p, func(s *story) {
 			s.settle()
 			s.exchange(fmt.Sprint("POOL.SET {b}pool ", 2*holds))
 			for i := holds - 1; i >= 0; i-- {
@@ -154,7 +152,7 @@ func TestLosersAreToldWhileHoldersKeepChangingTheirClaims(t *testing.T) {
 				}
 				s.exchange(fmt.Sprintf("CAS.DO {b}hold%d SET {b}order%[1]d x TAKE {b}pool {b}held%[1]d 2 PX %d", i, lasts))
 			}
-			c := &caller{w: s.world, preparesAll: true, findsRoom: true, patience: 200 * ms}
+			c := &caller{w: s.world, findsRoom: true, patience: 200 * ms}
 			for i := range holds {
 				fill := strings.NewReplacer("#", fmt.Sprint(i)).Replace
 				c.do(strings.Fields(fill("CAS.DO {a}change# SET {a}done# x IFEQ {b}order# x SET {b}order# y "+change)), gatewaysPatience, func(reply any, err error) {
@@ -181,7 +179,7 @@ func TestALoserIsToldAfterALastSecondPayment(t *testing.T) {
 			s.exchange(fmt.Sprintf("POOL.TAKE {b}pool {b}claim%d 1 PX 600000", i))
 		}
 		s.exchange("POOL.TAKE {b}pool {b}claim0 1 PX 500")
-		c, finishLast := &caller{w: s.world, preparesAll: true, findsRoom: true}, func(int) {}
+		c, finishLast := &caller{w: s.world, findsRoom: true}, func(int) {}
 		for i := range holds {
 			_, finish := s.coordinate(fmt.Sprintf("CAS.DO {a}pay%d PERSIST {b}claim%[1]d", i), upToTheDecision)
 			finishLast(2 * stepsInAll)

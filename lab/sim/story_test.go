@@ -38,6 +38,20 @@ func tell(t *testing.T, p params, script func(*story)) {
 	retell(t, 0, p, script)
 }
 
+// eitherWay returns p, and p with callers that prepare every part. Those leave their pools undecided, as a gateway of 0.5 does.
+func eitherWay(p params) []params {
+	prepared := p
+	prepared.preparesAll = true
+	return []params{p, prepared}
+}
+
+func tellEitherWay(t *testing.T, p params, script func(*story)) {
+	t.Helper()
+	for _, p := range eitherWay(p) {
+		tell(t, p, script)
+	}
+}
+
 // retell is tell with random numbers that differ from one trial to the next.
 func retell(t *testing.T, trial int, p params, script func(*story)) {
 	t.Helper()

@@ -21,15 +21,17 @@ const gatewaysPatience = 1400 * time.Millisecond
 func repeatAll(t *testing.T, syncTime time.Duration, lines []string) {
 	p := calm(4, 1)
 	p.syncTime = syncTime
-	onStageWith(t, p, 3, func(s *story, _ []*node) { s.repeatAll(lines) })
+	for _, p := range eitherWay(p) {
+		onStageWith(t, p, 3, func(s *story, _ []*node) { s.repeatAll(lines) })
+	}
 }
 
 // repeatOften is repeatAll with several streams of random numbers.
 func repeatOften(t *testing.T, syncTime time.Duration, lines []string) {
 	p := calm(3, 3)
 	p.syncTime = syncTime
-	for trial := range 10 {
-		retell(t, trial, p, func(s *story) {
+	for trial := range 20 {
+		retell(t, trial/2, eitherWay(p)[trial%2], func(s *story) {
 			s.settle()
 			s.repeatAll(lines)
 		})
@@ -38,7 +40,7 @@ func repeatOften(t *testing.T, syncTime time.Duration, lines []string) {
 
 func (s *story) repeatAll(lines []string) {
 	s.require(s.exchange("POOL.SET {p} 1000000").outcome == kv.Done, "the story needs a pool")
-	callers := map[bool]*caller{false: {w: s.world, preparesAll: true}, true: {w: s.world, pass: kv.Pass{Connection: 1, OnlyReads: true}}}
+	callers := map[bool]*caller{false: {w: s.world}, true: {w: s.world, pass: kv.Pass{Connection: 1, OnlyReads: true}}}
 	sent, open := 0, true
 	var repeat func(line string)
 	repeat = func(line string) {
@@ -246,7 +248,7 @@ func TestABasketThatSetsAShortTimerCommitsOnSlowDisks(t *testing.T) {
 	tell(t, p, func(s *story) {
 		s.settle()
 		for i := range 20 {
-			c := &caller{w: s.world, preparesAll: true}
+			c := &caller{w: s.world}
 			c.do(strings.Fields(fmt.Sprintf("CAS.DO r%d SET {a}%[1]d sold SET {b}%[1]d 1 PX 1", i)), 3*time.Second, func(_ any, err error) { s.require(err == nil, "request %d gives %v", i, err) })
 			s.require(s.within(time.Minute, func() bool { return c.underWay == 0 }), "request %d never ends", i)
 		}
@@ -270,7 +272,7 @@ func TestTheLosersAtAPoolWhoseHoldsKeepEndingAreToldSo(t *testing.T) {
 func sellOut(t *testing.T) (failure error) {
 	p := calm(3, 3)
 	p.syncTime = 8 * ms
-	tell(t, p, func(s *story) {
+	tellEitherWay(t, p, func(s *story) {
 		s.settle()
 		s.exchange("POOL.SET {p} 520")
 		firstEnds := s.now + 8*time.Second
@@ -278,7 +280,7 @@ func sellOut(t *testing.T) (failure error) {
 			s.exchange(fmt.Sprintf("POOL.TAKE {p} {p}old%d 1 PX %d", i, int((firstEnds-s.now)/ms)+5*i+i/500*60_000))
 		}
 		s.pass(firstEnds - s.now)
-		c, sent, open := &caller{w: s.world, preparesAll: true}, 0, true
+		c, sent, open := &caller{w: s.world}, 0, true
 		var take func()
 		take = func() {
 			if sent++; open {
@@ -325,7 +327,7 @@ func resell(t *testing.T, findsRoom bool, longest time.Duration) {
 		for _, watched := range []bool{false, true} {
 			p := calm(3, 3)
 			p.syncTime = resellSync
-			tell(t, p, func(s *story) {
+			tellEitherWay(t, p, func(s *story) {
 				s.settle()
 				s.exchange(fmt.Sprint("POOL.SET {b}pool ", holds))
 				start := s.now + 8*time.Second
@@ -336,7 +338,7 @@ func resell(t *testing.T, findsRoom bool, longest time.Duration) {
 				if s.pass(start - s.now); watched {
 					s.watchRow()
 				}
-				c, won := &caller{w: s.world, preparesAll: true, findsRoom: findsRoom}, 0
+				c, won := &caller{w: s.world, findsRoom: findsRoom}, 0
 				send := func(line string, done func(applied bool)) {
 					began := s.now
 					c.do(strings.Fields(line), gatewaysPatience, func(reply any, err error) {

@@ -94,6 +94,8 @@ func excerpt(e table.Entry) string {
 	switch {
 	case e.Deletes():
 		return ""
+	case e.Kind == table.Saved:
+		return "the request's reply"
 	case len(e.Value) > longest:
 		return strconv.Quote(string(e.Value[:longest])) + "..."
 	}

@@ -78,6 +78,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [F201 and F202](f201-counts-and-refunds-in-a-vote.md) | large releases and partial refunds were refused at `--max-writes` |
 | [F85](f85-alerts-at-the-default-scrape.md) | a paging rule was blind at Prometheus's default scrape interval |
 | [the-pool-decides](the-pool-decides.md) | the deciding write takes from the pool, whatever the request's key, so a sell-out costs nothing (L90, most of S65) |
+| [F230](f230-a-reply-that-ended-unread.md), [F231](f231-more-tickets-than-places.md), [F240](f240-a-resend-at-a-closed-prefix.md) | three wrong answers of its first form: a second write, an oversold seat map, and a resend that a closed prefix kept out |
 | [F87 to F89](f87-losers-beside-busy-holders.md) | losers at a sold-out pool were not told while its holders paid, extended or shrank their claims |
 
 | Release 0.5.0 | |

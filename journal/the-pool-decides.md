@@ -38,22 +38,22 @@ On five streams of random numbers, the last column's p99 after the sell-out was 
 
 With the new gateway on three connections but every part prepared, the three columns had 33, 232 and 1,005 ms after the sell-out. With only one of the three preparing every part, as a gateway of 0.5.0 does, they had 18, 180 and 564.
 
-On a quiet machine with 32 cores, this change by itself ran three times in turn with the commit before it. Takes still waited for earlier releases in both.
+On a quiet machine with 32 cores, the change by itself ran three times in turn with the code before it, with a seat map.
 
     cd bench; go run ./shop -clients rueidis-single -home own -rates 3000,12000 -duration 5s -settle 4s
 
 | | Request keys | Before | After |
 |---|---|---|---|
-| The p99 of holds at 3,000 offered, ms | their own tags | 32; 34; 27 | 15.3; 15.0; 15.6 |
-| | the pool's tag | 27; 24; 32 | 13.6; 13.2; 295* |
-| The hottest show's p99 after its sell-out, over that before | their own tags | 1.5; 2.4; 2.2 | 1.27; 1.01; 1.21 |
-| | the pool's tag | 2.3; 2.3; 2.8 | 0.89; 1.01; 1.7* |
-| Won a second, of 12,000 offered | their own tags | 4,723; 5,085; 5,303 | 5,358; 5,319; 5,344 |
-| | the pool's tag | 4,774; 5,123; 5,111 | 5,577; 5,711; 2,252* |
+| The p99 of holds at 3,000 offered, ms | their own tags | 21.1; 19.0; 17.2 | 15.3; 12.8; 13.4 |
+| | the pool's tag | 16.7; 18.5; 17.7 | 12.4; 13.0; 11.8 |
+| The hottest show's p99 after its sell-out, over that before | their own tags | 1.57; 1.27; 1.33 | 0.84; 0.92; 1.01 |
+| | the pool's tag | 1.40; 1.34; 1.53 | 0.81; 0.62; 0.72 |
+| Won a second, of 12,000 offered | their own tags | 5,097; 5,305; 5,456 | 5,175; 5,711; 5,859 |
+| The p99 of the seat map's age at 3,000, ms | their own tags | 102; 95; 99 | 103; 97; 95 |
 
-In the run marked *, the host kept the machine waiting for 320 core-seconds. In the others that was 10 at most.
+The first form, which had F231, ran against older code whose takes still waited for earlier releases. It took the first row from 32, 34 and 27 ms to 15.3, 15.0 and 15.6. With the pool's tag it won 5,577, 5,711 and 2,252 a second, for 4,774, 5,123 and 5,111. In that last run the host kept the machine waiting for 320 core-seconds.
 
-The simulator counted these for each request that applied, in a sale on 256 ensembles. Bytes are those sent to one follower. A pool's ensemble also has its share of other keys, which we put at 75 bytes.
+The simulator counted these for each request that applied, in a sale on 256 ensembles that nobody watched. Bytes are those sent to one follower. A pool's ensemble also has its share of other keys, which we put at 75 bytes.
 
 | | Prepared, with its own tag | Late, with its own tag | Late, with the pool's tag |
 |---|--:|--:|--:|
@@ -62,17 +62,19 @@ The simulator counted these for each request that applied, in a sale on 256 ense
 | Bytes of all ensembles | 2,857 | 2,805 | 2,363 |
 | Their writes, with those of losers | 11.6 | 11.8 | 9.7 |
 
-So the pool's leader sends 56% of what it did, or 63% if it also saves the replies, where the aim was half. **One write for each part was not reached.** Rows and fans are still marked and then applied.
+So the pool's leader sends 56% of what it did, or 63% if it also saves the replies, where the aim was half. A seat map on few ensembles takes that gain away until the pool is scarce. **One write for each part was not reached.** Rows and fans are still marked and then applied.
 
 ## What it costs
 
 - A cancel used to drop the request's ticket at once. It now waits for a marked reply's fate, which only the pool's ensemble knows.
 - An order that finds a unit at its check, and none at its decision, has marked its seats in vain.
-- A subscriber of the seats is shown an order at its position, which is now a round trip before it happens. That ensemble's own history is still whole. But exact reads of the pool may put the order after a write that the subscriber has after it. Subscribers of two ensembles could always disagree in that way.
+- A subscriber of the seats may wait for up to five overlapping orders in turn, where it waited for two.
 - Reads of a late part's keys wait for its commit, where they could pass a plain write.
-- Rounds stay, for an order's second pool, for full clusters and for gateways of 0.5.0. So does S65 in those cases. The product grew, where we had hoped to delete them.
+- Rounds stay, for an order's second pool, for full clusters and for gateways of 0.5.0. So does S65 in those cases, and an independent test saw a worse tail than with 0.5.0's gateways where both of an order's pools had sold out. The product grew, where we had hoped to delete them.
 
 ## Wrong guesses
+
+We knew that a position comes a round trip before a late take, and judged that harmless. It was [F231](f231-more-tickets-than-places.md). The same test found [F230](f230-a-reply-that-ended-unread.md) and [F240](f240-a-resend-at-a-closed-prefix.md), all before the change had landed.
 
 We first let a verdict to release take a marked reply away. But the late part may have survived at its home, and a cancel would then have said that nothing had applied. The draft now stays, and says `LOST`.
 

@@ -10,7 +10,9 @@
 
 **Fix.** A pool that takes have made stores the highest `MAX` over its capacity by which it has granted a claim, and an import goes by that. Recording only how the pool was made would not have said what the limit is. No flag is needed, and a car park that only `OF` has used stays at its capacity.
 
-**Test.** `bulk.TestAnImportGoesByAPoolsRaisedLimitOnlyIfATakeFromItHasHadThat`.
+At first we noted that limit by the claim's key. A further independent test moved a claim between two pools under one name, which lifted both, and an import then overfilled the car park (F261). It is now noted by the pool's key.
+
+**Tests.** `bulk.TestAnImportGoesByAPoolsRaisedLimitOnlyIfATakeFromItHasHadThat` and `bulk.TestATakeLiftsNoOtherPoolThatItsClaimsKeyIsUsedFor`.
 
 **Cost.** A byte or two in such a pool, from cluster version 4 on.
 

@@ -126,3 +126,15 @@ func TestAWrongSkipIsRefusedInARunThatTakesAnImportUpAgain(t *testing.T) {
 		c.expectParking(t, kv.Sums{Capacity: 3, Sold: 3})
 	}
 }
+
+func TestATakeLiftsNoOtherPoolThatItsClaimsKeyIsUsedFor(t *testing.T) {
+	c, field, name := newCluster(), []byte("field{p}"), []byte("b:{p}1")
+	c.transact(ensembleOf(park), func(tx *kv.Txn) {
+		pools := kv.Pools{Txn: tx}
+		pools.Take(field, []byte("b:{p}0"), 1, basket.Limit{Capacity: 2}, 0)
+		pools.Take(field, name, 1, basket.Limit{Capacity: 8, IsOwn: true}, 0)
+		kv.Raw{Txn: tx}.Purge(name)
+		pools.Take([]byte(park), name, 4, basket.Limit{Capacity: 5}, 0)
+	})
+	c.expectRefusal(t, WriteOthers, "a:", file{claim("a:{p}1", 4, 5, 0)}, "too few left")
+}

@@ -24,6 +24,8 @@ type poolNotes struct {
 	retaken map[string]bool
 	// limits has the one by which each new or resized claim was judged, unless that is its pool's capacity.
 	limits map[string]int64
+	// lifts has, for each pool, the highest MAX over its capacity by which a claim was granted.
+	lifts map[string]int64
 	// pinned has the capacities with which pools are made again, should the request delete their last claims.
 	pinned map[string]int64
 }
@@ -144,6 +146,9 @@ func (p *pool) grant(claim []byte, amount int64, limit basket.Limit) (left int64
 	}
 	if most != p.capacity {
 		note(&p.tx.limits, claim, most)
+	}
+	if most > p.capacity && p.tx.basis.InUse >= compat.V4 {
+		note(&p.tx.lifts, p.key, max(most, p.tx.lifts[string(p.key)]))
 	}
 	p.tx.basis.Queue.noteTake(p.tx, p.key, amount, left)
 	return left, true
@@ -462,7 +467,7 @@ func (p *pool) save() {
 	var flags uint64
 	if p.lasting {
 		flags |= isLasting
-	} else if p.liftedTo > p.capacity {
+	} else if p.liftedTo = max(p.liftedTo, p.tx.lifts[string(p.key)]); p.liftedTo > p.capacity {
 		flags |= isLifted
 	}
 	if p.taking > 0 && p.takingUpTo != p.capacity {
@@ -487,10 +492,6 @@ func (p *pool) save() {
 
 // count adds the amount of a claim, which is negative if that is going.
 func (p *pool) count(e table.Entry, amount int64, as stake) {
-	limit, isOwn := p.tx.limits[string(e.Key)]
-	if isOwn && limit <= basket.MaxAmount && p.tx.basis.InUse >= compat.V4 {
-		p.liftedTo = max(p.liftedTo, limit)
-	}
 	switch due := e.Expiry.Due().Elapsed; as {
 	case firmStake:
 		if p.version == 0 {
@@ -510,6 +511,7 @@ func (p *pool) count(e table.Entry, amount int64, as stake) {
 	case freeingStake:
 		p.freeing += amount
 	case takingStake:
+		limit, isOwn := p.tx.limits[string(e.Key)]
 		if !isOwn {
 			limit = p.capacity
 		}

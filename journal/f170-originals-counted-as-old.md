@@ -8,16 +8,14 @@
 
 **The fix that was undone (F200).** In 5d725744 a disk that was known to be old showed no run until it had caught up, so its neighbours kept their evidence of the original, which then passed. We knew that the original lacks what its copy has saved, but guessed that only `--resume-with-majority` needs the veto there.
 
-That was wrong. `recover --lost` and `--resume-after` also go on without a peer. A second independent test put the originals back as `status` advised, declared a dead node lost, and sold 6 of 6 seats twice. A stop is better than that, so every run that has a proven peer was shown again.
+That was wrong. `recover --lost` and `--resume-after` also go on without a peer. A second independent test put the originals back as `status` advised, declared a dead node lost, and sold 6 of 6 seats twice. A stop is better than that, so every run that has a proven peer is shown again.
 
-**Fix.** The verdict is for each ensemble. A run on an old disk tells its neighbours in which ensembles it has had a proven peer. They add those up over its runs, keep the position that they had seen before, and send both back. The original has that position, so it is old only in those ensembles. The copy lacks it, so it is old everywhere if it is restored again. Once a disk has caught up, its position stands for all ensembles as before.
+**Other options.** A mark on such positions, by which the original would take a milder verdict, is worse. The neighbours would drop their evidence, and the same old copies would pass if they were restored again. Proving no peer of an old disk while any of its ensembles has stopped would leave sound ensembles without a spare peer.
 
-| Option | Why not |
-|---|---|
-| Only mark such positions, and give the original a milder verdict. | The neighbours would drop their evidence, and the same old copies would pass if they were restored again. |
-| Prove no peer of an old disk while any of its ensembles has stopped. | Sound ensembles would run with no spare peer until an operator came. |
-| Name member lists in place of ensembles, which is shorter. | A copy and its original may have different lists for one ensemble. |
+**The second fix that was undone (F260, F262).** 49252c03 gave the verdict for each ensemble. A run on an old disk told its neighbours where it had had a proven peer. They added those up, and kept the position that they had seen before. A disk that had that position was old only in those ensembles. It passed the cases of F170 and F200, three new scripts, and 8,000 seeds.
 
-**Tests.** `sim.TestOriginalsAreOldOnlyWhereTheirCopiesHaveServed`, `sim.TestCopiesThatHaveServedElsewhereAreStillOldIfTheyAreRestoredAgain` and `sim.TestAnOriginalIsOldWhereverAnyRunOfItsCopyHasCounted`, with four planted bugs. `sim.TestAnOriginalThatLacksWhatItsCopyHasServedCountsAsOld` shows F200, with the planted bug `veto-lost-with-the-copy`. The simulator passed 5,000 ordinary seeds, and 1,500 each of upgrades and disasters.
+We had guessed that the earlier position always tells the original from its copy. But a neighbour that was down, or is new, has seen nothing later than the snapshot. A third independent test restored the same copies again while the only witness was away, and sold every seat twice. Until then any position of the copy's run had carried the whole verdict. It also found that originals were condemned where they themselves had served, since all runs shared one set.
 
-**Cost.** It needs cluster version 4. While a disk is old, the heartbeats to and from its node carry a bit for each ensemble. A neighbour saves those about a lease period late, so an original passes in an ensemble where its copy was proven only in its last second. That is the same limit as for any old disk.
+A further try would have to pass on the evidence by which a run was condemned, and keep a set for each branch of a disk's history. We could not show that to be safe, and a stop is better than a double sale.
+
+**Tests.** `sim.TestKnownF170OriginalsCountAsOldOnceTheirCopiesHaveServed` shows the stop. `sim.TestCopiesThatHaveServedElsewhereAreStillOldIfTheyAreRestoredAgain` fails with 49252c03. `sim.TestAnOriginalThatLacksWhatItsCopyHasServedCountsAsOld` shows F200, with the planted bug `veto-lost-with-the-copy`.

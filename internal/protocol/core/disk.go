@@ -116,10 +116,10 @@ func (r *recorder) lost(lost quorum.List) int {
 }
 
 func (r *recorder) lineage(rec lineage.Record) int {
-	if !rec.Finalized || !rec.NeedsV4() {
+	if rec.Lacked == 0 {
 		return r.save(ownPartition, rec.Append(r.start(lineageTag)))
 	}
-	return r.save(ownPartition, rec.AppendV4(r.start(lackedTag)))
+	return r.save(ownPartition, codec.AppendUint(rec.Append(r.start(lackedTag)), rec.Lacked))
 }
 
 func (r *recorder) stamp(stamp uint64) int {

@@ -62,7 +62,7 @@ type Heart struct {
 
 // IsForHeart reports whether a payload is LeaseTraffic, which goes to Heart.Receive in place of Core.Receive.
 func IsForHeart(payload []byte) bool {
-	return len(payload) > 0 && (payload[0] == tagBeat || payload[0] == tagUrgent || payload[0] == tagScopes)
+	return len(payload) > 0 && (payload[0] == tagBeat || payload[0] == tagUrgent)
 }
 
 // Receive handles a payload from another node. It stops at the first malformed message.
@@ -70,15 +70,11 @@ func (h *Heart) Receive(from quorum.NodeID, payload []byte) error {
 	now := h.cfg.Clock.Now()
 	h.table.NoteRead(now, from)
 	r := codec.NewReader(payload)
-	var scopes lineage.Scopes
 	for r.Require(from != h.cfg.Self); r.More(); {
 		switch r.Byte() {
-		case tagScopes:
-			scopes = lineage.ReadScopes(&r)
 		case tagBeat:
 			b, roster, mileage := lease.ReadBeat(&r), r.Uint(), elapsed.Mileage(r.Int())
 			if disks, note := lineage.ReadNote(&r), health.ReadNote(&r); r.Err() == nil {
-				disks.Scopes, scopes = scopes, lineage.Scopes{}
 				finding := h.voice.Hear(h.said.lineage, from, disks)
 				if finding == lineage.NothingNew {
 					h.heardRoster(now, roster)
@@ -152,12 +148,8 @@ func (h *Heart) send(to quorum.NodeID, b lease.Beat) {
 	note.Headroom, note.Replies = h.headroom.Load(), room.Fill(h.replies.Load())
 	note.Hoard, _ = h.hoard.Load().(room.Hoard)
 	note.Short = note.Headroom < health.ShortBelow
-	disks := h.voice.Tell(h.said.lineage, to)
-	if h.buf = h.buf[:0]; disks.Scopes != (lineage.Scopes{}) {
-		h.buf = disks.Scopes.Append(append(h.buf, tagScopes))
-	}
-	h.buf = codec.AppendUint(b.Append(append(h.buf, tagBeat)), h.said.roster)
-	h.buf = note.Append(disks.Append(codec.AppendInt(h.buf, h.mileage())))
+	h.buf = codec.AppendUint(b.Append(append(h.buf[:0], tagBeat)), h.said.roster)
+	h.buf = note.Append(h.voice.Tell(h.said.lineage, to).Append(codec.AppendInt(h.buf, h.mileage())))
 	if len(h.said.stalls) > 0 {
 		h.buf = appendUrgent(h.buf, h.said.stalls)
 	}

@@ -111,7 +111,8 @@ func (im *Image) loadOwn(tag byte, r *codec.Reader) {
 	case lineageTag:
 		im.lineage = lineage.ReadRecord(r)
 	case lackedTag:
-		im.lineage = lineage.ReadRecordV4(r)
+		im.lineage = lineage.ReadRecord(r)
+		im.lineage.Lacked = r.Uint()
 	case stampTag:
 		im.stamp = r.Fixed()
 	case inUseTag:

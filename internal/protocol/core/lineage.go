@@ -48,7 +48,7 @@ func (k *lineageKeeper) hear(from quorum.NodeID, n lineage.Note, finding lineage
 	if !k.disproved && (finding == lineage.OldMemory || k.hasVoidProof(n.Seen)) {
 		k.disproved = true
 		k.core.cfg.Token.Forget()
-		k.book.Condemn(max(n.Seen.Step, k.book.Step()), "")
+		k.book.Condemn(max(n.Seen.Step, k.book.Step()))
 	}
 	if k.saveAt = 0; k.book.Old() && !wasOld {
 		k.core.cfg.Log.Warn("this node's disk seems to be an old copy: a neighbour has seen it get further than it remembers, so it counts as an empty one until it has caught up", "neighbour", from)
@@ -76,7 +76,7 @@ func (k *lineageKeeper) tick() {
 		k.book.Advance()
 	}
 	if slices.ContainsFunc(c.hosted, (*hosted).Proven) {
-		k.book.Count(k.provenIn())
+		k.book.Count()
 	}
 	if k.book.Old() && k.hasCaughtUp() {
 		c.cfg.Log.Info("this node has caught up, and its disk no longer counts as old")
@@ -90,8 +90,9 @@ func (k *lineageKeeper) tick() {
 		n := c.Meta().Node(id)
 		return n == nil || n.State == meta.Removed
 	})
-	k.saved = notes.Record
-	k.saved.Finalized = c.env.DatesProofs()
+	if k.saved = notes.Record; !c.env.DatesProofs() {
+		k.saved.Lacked = 0
+	}
 	c.home.open.saved += c.home.records.lineage(k.saved)
 	if k.disproved {
 		// The heartbeats never learn of this verdict, so they go on ignoring whoever has the evidence.
@@ -99,20 +100,6 @@ func (k *lineageKeeper) tick() {
 	} else {
 		c.home.afterSync(func() { k.notes = notes })
 	}
-}
-
-// provenIn returns all ensembles unless the disk is old.
-func (k *lineageKeeper) provenIn() (all lineage.Ensembles) {
-	if !k.book.Old() || !k.core.env.DatesProofs() {
-		return all
-	}
-	var ids []quorum.EnsembleID
-	for _, h := range k.core.hosted {
-		if h.Proven() {
-			ids = append(ids, h.id)
-		}
-	}
-	return lineage.EnsemblesOf(ids)
 }
 
 // hasCaughtUp reports whether every peer's proof is on the disk. Old metadata might not know all the peers.

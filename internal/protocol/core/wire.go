@@ -40,7 +40,6 @@ const (
 	tagUseQuestion // a quota.Question
 	tagUseAnswer   // quota.Figures
 	tagTrim        // a recorder.Trim, from a follower
-	tagScopes      // the lineage.Scopes of the heartbeat that follows, from cluster version 4 on
 )
 
 // Receive handles a payload from another node, and returns the rest of it. It stops at the first message that

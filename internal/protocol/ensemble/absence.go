@@ -93,7 +93,7 @@ func (p *Peer) consent() Consent {
 
 func (p *Peer) hasOldDisk() bool {
 	book := p.env.Lineage
-	return !p.proven && book.Old() && (!p.env.DatesProofs() || book.OldFor(p.id, p.ProvenAt))
+	return !p.proven && book.Old() && (!p.env.DatesProofs() || book.OldFor(p.ProvenAt))
 }
 
 func (c Consent) append(b []byte) []byte {

@@ -17,7 +17,7 @@ type Book struct {
 // Open begins a run on a disk that holds the given record. Its steps start from the system clock's milliseconds, and so
 // usually above any that the disk has lost. If the clock is wrong, a peer may count as old although it has been proven since.
 func Open(disk Record, boot quorum.Boot, milliseconds int64) *Book {
-	own := Record{old: disk.old, lacked: disk.lacked, oldIn: disk.oldIn, Finalized: disk.Finalized, neighbours: map[quorum.NodeID]neighbour{}}
+	own := Record{old: disk.old, Lacked: disk.Lacked, Finalized: disk.Finalized, neighbours: map[quorum.NodeID]neighbour{}}
 	needed := map[quorum.Boot]bool{}
 	index := func(run quorum.Boot) int { return slices.Index(disk.runs, disk.end(run)) }
 	for id, n := range disk.neighbours {
@@ -46,9 +46,7 @@ func (b *Book) Step() uint64 { return b.notes.own().Step }
 
 // OldFor reports whether the disk is known to be old for a peer that was last proven at a step. A verdict
 // from before cluster version 4 does not say.
-func (b *Book) OldFor(id quorum.EnsembleID, provenAt uint64) bool {
-	return b.notes.lacked != 0 && provenAt <= b.notes.lacked && b.notes.oldIn.has(id)
-}
+func (b *Book) OldFor(provenAt uint64) bool { return b.notes.Lacked != 0 && provenAt <= b.notes.Lacked }
 
 // Heard reports whether a neighbour has had its say on this run's disk.
 func (b *Book) Heard(id quorum.NodeID) bool { return b.notes.neighbours[id].heardIn == b.notes.run }
@@ -57,11 +55,7 @@ func (b *Book) Heard(id quorum.NodeID) bool { return b.notes.neighbours[id].hear
 func (b *Book) Hear(from quorum.NodeID, n Note) {
 	own := &b.notes
 	if own.awaitsVerdict(from, n.Seen) {
-		in := n.Scopes.OfSeen.In
-		if own.Lacks(from, n.Scopes.OfSeen.Base) {
-			in = ""
-		}
-		b.Condemn(n.Seen.Step, in)
+		b.Condemn(n.Seen.Step)
 	}
 	if n.Seen.Boot == own.run || n.Seen.Boot == 0 {
 		delete(own.heeded, from)
@@ -69,7 +63,7 @@ func (b *Book) Hear(from quorum.NodeID, n Note) {
 		own.heeded[from], b.unsaved = n.Seen, true
 	}
 	before := own.neighbours[from]
-	now := neighbour{before.seen, before.scope, before.named, own.run}
+	now := neighbour{before.seen, before.named, own.run}
 	if !own.isOutdated(from, n.Seen) {
 		now.named = n.Seen.Boot
 	}
@@ -77,7 +71,7 @@ func (b *Book) Hear(from quorum.NodeID, n Note) {
 	seen := before.seen
 	further := n.Own.Boot == seen.Boot && n.Own.Step > seen.Step
 	if further || n.Own.Boot != seen.Boot && n.Own.Boot != 0 && (seen.Boot == 0 || n.Heeded == seen) {
-		now.seen, now.scope = n.Own, before.scope.then(seen, n.Scopes.Counted)
+		now.seen = n.Own
 	}
 	if now != before {
 		own.neighbours[from], b.unsaved = now, true
@@ -85,12 +79,9 @@ func (b *Book) Hear(from quorum.NodeID, n Note) {
 }
 
 // Condemn says that the disk is old, since a neighbour has seen it get to a step that it lacks.
-func (b *Book) Condemn(lacked uint64, in Ensembles) {
+func (b *Book) Condemn(lacked uint64) {
 	own := &b.notes
-	if own.old {
-		in = in.or(own.oldIn)
-	}
-	own.old, own.oldIn, own.lacked = true, in, max(own.lacked, lacked, 1)
+	own.old, own.Lacked = true, max(own.Lacked, lacked, 1)
 	own.runs[len(own.runs)-1].Step = max(b.Step(), lacked)
 	b.Advance()
 }
@@ -101,22 +92,17 @@ func (b *Book) Advance() {
 	b.unsaved = true
 }
 
-// Count says where peers are proven. Until then no neighbour learns of this run, since a disk that lacks it lacks no
+// Count says that a peer is proven. Until then no neighbour learns of this run, since a disk that lacks it lacks no
 // write. So a disk that was replaced by an old copy is still a good one if it is put back before that has counted.
-func (b *Book) Count(in Ensembles) {
-	own := &b.notes
-	if !own.counts {
-		own.counts, own.counted, b.unsaved = true, in, true
-	} else if in = in.or(own.counted); in != own.counted {
-		own.counted = in
-		b.Advance()
-	}
+func (b *Book) Count() {
+	b.unsaved = b.unsaved || !b.notes.counts
+	b.notes.counts = true
 }
 
 // CaughtUp says that the disk again holds all that the node has ever reported, so that no earlier step is held against it.
 func (b *Book) CaughtUp() {
 	own := &b.notes
-	own.old, own.oldIn, own.lacked, own.counted = false, "", 0, ""
+	own.old, own.Lacked = false, 0
 	for id, n := range own.neighbours {
 		n.named = own.run
 		own.neighbours[id] = n

@@ -50,17 +50,13 @@ type Note struct {
 	Own, Seen Position
 	// Heeded is the receiver's last Seen, if that was of another run. Any disk that has Own has the verdict on it.
 	Heeded Position
-	// Append leaves out the Scopes.
-	Scopes Scopes
 }
 
 // Append encodes n.
 func (n Note) Append(b []byte) []byte { return n.Heeded.append(n.Seen.append(n.Own.append(b))) }
 
 // ReadNote decodes what Note.Append wrote.
-func ReadNote(r *codec.Reader) Note {
-	return Note{readPosition(r), readPosition(r), readPosition(r), Scopes{}}
-}
+func ReadNote(r *codec.Reader) Note { return Note{readPosition(r), readPosition(r), readPosition(r)} }
 
 // keptRuns is how many of its last runs a disk remembers, besides those that a neighbour with a good disk may have.
 const keptRuns = 8
@@ -74,18 +70,16 @@ type Record struct {
 	runs []Position
 	// old is set from a veto until the node has caught up.
 	old bool
-	// lacked is the highest step that an old disk is known to have lost, or zero. oldIn is where that matters.
-	lacked uint64
-	oldIn  Ensembles
-	// Finalized says that the disk has been at cluster version 4, and so is later than every run of release 0.5. It is not stored.
+	// Lacked is the highest step that an old disk is known to have lost, or zero. Append leaves it out.
+	Lacked uint64
+	// Finalized says that the disk has been at cluster version 4, and so is later than every run of release 0.5. Append leaves it out too.
 	Finalized  bool
 	neighbours map[quorum.NodeID]neighbour
 }
 
 type neighbour struct {
 	// seen is how far its disk has got.
-	seen  Position
-	scope Scope
+	seen Position
 	// What it has seen of this disk is of a run from the latest that it has named to the one in which it was last heard.
 	named, heardIn quorum.Boot
 }
@@ -120,7 +114,7 @@ func (r Record) own() Position {
 	return r.runs[len(r.runs)-1]
 }
 
-// Append encodes what cluster version 3 has of r.
+// Append encodes r.
 func (r Record) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendBool(b, r.old), len(r.runs))
 	for _, end := range r.runs {
@@ -134,32 +128,6 @@ func (r Record) Append(b []byte) []byte {
 	return b
 }
 
-// NeedsV4 reports whether Append leaves anything out. Without that, a verdict covers every peer.
-func (r Record) NeedsV4() bool {
-	return r.lacked != 0 || slices.ContainsFunc(slices.Collect(maps.Values(r.neighbours)), func(n neighbour) bool { return n.scope.In != "" })
-}
-
-// AppendV4 encodes all of r.
-func (r Record) AppendV4(b []byte) []byte {
-	b = codec.AppendBytes(codec.AppendUint(r.Append(b), r.lacked), r.oldIn)
-	for _, id := range slices.Sorted(maps.Keys(r.neighbours)) {
-		b = r.neighbours[id].scope.append(b)
-	}
-	return b
-}
-
-// ReadRecordV4 decodes what that wrote.
-func ReadRecordV4(r *codec.Reader) Record {
-	rec := ReadRecord(r)
-	rec.lacked, rec.oldIn = r.Uint(), Ensembles(r.Text())
-	for _, id := range slices.Sorted(maps.Keys(rec.neighbours)) {
-		n := rec.neighbours[id]
-		n.scope = readScope(r)
-		rec.neighbours[id] = n
-	}
-	return rec
-}
-
 // ReadRecord decodes what Record.Append wrote.
 func ReadRecord(r *codec.Reader) Record {
 	rec := Record{old: r.Bool(), neighbours: map[quorum.NodeID]neighbour{}}
@@ -168,7 +136,7 @@ func ReadRecord(r *codec.Reader) Record {
 	}
 	for range r.UintUpTo(meta.MaxNodes) {
 		id := quorum.NodeID(r.Fixed())
-		rec.neighbours[id] = neighbour{readPosition(r), Scope{}, quorum.Boot(r.Fixed()), quorum.Boot(r.Fixed())}
+		rec.neighbours[id] = neighbour{readPosition(r), quorum.Boot(r.Fixed()), quorum.Boot(r.Fixed())}
 	}
 	return rec
 }

@@ -14,7 +14,7 @@ func run(disk Record, boot quorum.Boot, seen Position) (Record, Note) {
 	book, voice := Open(disk, boot, 0), new(Voice)
 	heard := Note{Own: Position{7, uint64(boot)}, Seen: seen}
 	book.Hear(2, heard)
-	book.Count("")
+	book.Count()
 	book.Advance()
 	notes := book.Take(nobody)
 	voice.Hear(notes, 2, heard)

@@ -5,11 +5,10 @@ import "github.com/brightgate/tutti/internal/protocol/quorum"
 // Notes is what heartbeats may say while a record is the newest on the disk. It never changes.
 type Notes struct {
 	Record
-	// run is the present one, or zero if the record is of an earlier one. counts is set once a peer has been proven in it, and counted says where.
-	run     quorum.Boot
-	counts  bool
-	counted Ensembles
-	heeded  map[quorum.NodeID]Position
+	// run is the present one, or zero if the record is of an earlier one. counts is set once a peer has been proven in it.
+	run    quorum.Boot
+	counts bool
+	heeded map[quorum.NodeID]Position
 }
 
 // awaitsVerdict reports whether a neighbour has evidence from another run that has yet to be acted on.
@@ -49,7 +48,7 @@ func (v *Voice) Hear(disk Notes, from quorum.NodeID, n Note) Finding {
 		if v.told == nil {
 			v.told = map[quorum.NodeID]Note{}
 		}
-		v.told[from] = Note{Own: disk.own(), Heeded: disk.heeded[from], Scopes: Scopes{Counted: disk.counted}}
+		v.told[from] = Note{Own: disk.own(), Heeded: disk.heeded[from]}
 	}
 	return NothingNew
 }
@@ -57,6 +56,6 @@ func (v *Voice) Hear(disk Notes, from quorum.NodeID, n Note) Finding {
 // Tell returns the note for a neighbour.
 func (v *Voice) Tell(disk Notes, to quorum.NodeID) Note {
 	n := v.told[to]
-	n.Seen, n.Scopes.OfSeen = disk.Seen(to), disk.neighbours[to].scope
+	n.Seen = disk.Seen(to)
 	return n
 }

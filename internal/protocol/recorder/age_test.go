@@ -126,3 +126,16 @@ func TestKnownF74ATrimMayComeJustAfterAGroupHasStarted(t *testing.T) {
 	}
 	knownbug.Expect(t, "F74", failure)
 }
+
+func TestOutagesThatRecurKeepNoEntryForEver(t *testing.T) {
+	l := newLeader()
+	for outage := range 20 {
+		now := l.now
+		l.now.Wall = 0
+		l.set("seat", "sold")
+		l.now = now
+		if kept := len(l.keptAfter(seats.Keep / 2)); kept < min(outage+1, 2) || kept > 5 {
+			t.Fatalf("after %d outages, half a keep apart, %d entries are kept", outage+1, kept)
+		}
+	}
+}

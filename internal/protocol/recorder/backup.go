@@ -155,6 +155,6 @@ func Restore(txn *kv.Txn, e table.Entry) {
 		}
 	case load(tx, e.Key).Deletes():
 		was := readShelf(&e)
-		tx.Change(hidden(e.Key, Shelf{First: was.Next, Next: was.Next, Newest: was.Newest, newestAt: b.Now.Elapsed, doubt: was.doubt, leaps: was.leaps}.append(nil), b.Next))
+		tx.Change(hidden(e.Key, Shelf{First: was.Next, Next: was.Next, Newest: was.Newest, newestAt: b.Now.Elapsed, earlier: was.earlier, doubt: was.doubt, leaps: was.leaps}.append(nil), b.Next))
 	}
 }

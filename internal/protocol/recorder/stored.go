@@ -56,8 +56,9 @@ type Shelf struct {
 	Oldest, Newest uint64
 	// newestAt is what the elapsed clock showed at Newest.
 	newestAt elapsed.Time
-	doubt    doubt
-	leaps    leaps
+	// earlier is a doubt that has its time, and that later guesses leave alone.
+	earlier, doubt doubt
+	leaps          leaps
 }
 
 // A doubt is a run of entries whose times do not tell their age, since their leader had to guess, or the clocks were ahead.
@@ -67,9 +68,11 @@ type doubt struct {
 	by uint64
 }
 
-// doubtUpTo has the doubt end before an index, and begin at another unless it has some entries already.
+// doubtUpTo has the doubt end before an index, and begin at another unless it has some entries that cannot be set apart.
 func (s *Shelf) doubtUpTo(from, to, by uint64) {
-	if s.doubt.to > s.First {
+	if s.doubt.by != 0 && s.earlier.to <= s.First {
+		s.earlier = s.doubt
+	} else if s.doubt.to > s.First {
 		from = min(from, s.doubt.from)
 	}
 	s.doubt = doubt{from, to, by}
@@ -77,8 +80,10 @@ func (s *Shelf) doubtUpTo(from, to, by uint64) {
 
 // agesFrom returns the time from which the age of an entry counts, given its index and its own time.
 func (s *Shelf) agesFrom(index, time uint64) uint64 {
-	if s.doubt.from <= index && index < s.doubt.to {
-		return cmp.Or(s.doubt.by, math.MaxInt64)
+	for _, d := range [...]doubt{s.earlier, s.doubt} {
+		if d.from <= index && index < d.to {
+			return cmp.Or(d.by, math.MaxInt64)
+		}
 	}
 	return time
 }
@@ -89,7 +94,11 @@ func shelfName(b []byte, feed uint64) []byte {
 
 func readShelf(e *table.Entry) Shelf {
 	r := e.Fields()
-	return Shelf{r.Uint(), r.Uint(), r.Int(), r.Uint(), r.Uint(), elapsed.Time(r.Int()), readDoubt(&r), r.Rest()}
+	return Shelf{r.Uint(), r.Uint(), r.Int(), r.Uint(), r.Uint(), elapsed.Time(r.Int()), readDoubt(&r), readDoubt(&r), r.Rest()}
+}
+
+func (d doubt) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, d.from), d.to), d.by)
 }
 
 func readDoubt(r *codec.Reader) doubt {
@@ -105,7 +114,7 @@ func (s Shelf) append(b []byte) []byte {
 	if s.doubt.to <= s.First && len(s.leaps) == 0 {
 		return b // Below cluster version 4 it has neither.
 	}
-	return append(codec.AppendUint(codec.AppendUint(codec.AppendUint(b, s.doubt.from), s.doubt.to), s.doubt.by), s.leaps...)
+	return append(s.doubt.append(s.earlier.append(b)), s.leaps...)
 }
 
 // nameBytes is room for the name of a shelf or of a page.

@@ -249,7 +249,7 @@ func (d *dating) Run(txn *kv.Txn) {
 	if shelf.Oldest > now {
 		shelf.doubtUpTo(shelf.First, shelf.Next, now)
 	}
-	shelf.doubt.by = now
+	shelf.earlier.by, shelf.doubt.by = min(shelf.earlier.by, now), now
 	tx.Change(hidden(shelfName(nil, d.feed), shelf.append(nil), tx.Basis().Next))
 }
 

@@ -58,6 +58,18 @@ func prefetchResults(calls []*Call, i int) {
 			prefetch.Next(call.values[:0], usualBytes)
 		} else if call.kind == kindRelay && call.relay.Sender != nil {
 			call.relay.Sender.Prefetch()
+		} else if call.step != nil {
+			prefetch.Range(&call.step.conductor, &call.step.Step)
+		}
+	}
+	for _, call := range upcoming(calls, i, longTurns/2) {
+		if call.step != nil {
+			prefetch.Value(call.step.conductor)
+		}
+	}
+	for _, call := range upcoming(calls, i, 1) {
+		if call.step != nil {
+			call.step.conductor.machine.Prefetch() // It has that until its last step has ended.
 		}
 	}
 }

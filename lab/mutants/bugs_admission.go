@@ -66,7 +66,7 @@ var sequenceBugs = []mutant{
 	{"order-without-scripts", "a script and a basket of its slot change places",
 		[]edit{{"protocol/admission", "case st.role == needsSlot || earlier.role == needsSlot:", "case st.role == needsSlot && earlier.role == needsSlot:"}}},
 	{"order-of-pools-without-releases", "a read of a pool and the release of its claim change places",
-		[]edit{{"protocol/admission", "return !st.place.isBasket && st.role != glances }", "return false }"}}},
+		[]edit{{"protocol/admission", "return !st.isBasket && st.role != glances }", "return false }"}}},
 	{"check-of-a-pool-that-has-ended", "a basket finds a pool whose last claim an earlier one releases",
 		[]edit{{"protocol/basket", "return p.vote.NeedsClaims }", "return false }"}}},
 	{"sequence-mixes-terms", "two baskets overlap though they want different values of a key",

@@ -118,16 +118,17 @@ func (t *Permit) Launch(pace Pace) bool {
 	if t.move(Clear, Launched) && !t.launched {
 		t.launched = true
 		now := mono.Time(f.latest.Load())
-		join := func(u Use, c class) { f.queueFor(u, c).launch(t, now) }
-		for _, u := range t.uses {
-			if c := conflicts[u.access].ofKey; c != noClass {
-				join(u, c)
+		for e := t.entries; e != nil; e = e.sibling {
+			if e.counted {
+				e.queue.launch(t, now)
 			}
+		}
+		for _, u := range t.uses {
 			for _, c := range conflicts[u.access].ofSlot {
 				if pace == Slow {
 					c = slowInSlot
 				}
-				join(u, c)
+				f.queueFor(u, c).launch(t, now)
 			}
 		}
 	}

@@ -35,8 +35,7 @@ type Place struct {
 	// stretches has one for each of its slots, and is nil once it has left. Room backs it for most.
 	stretches []stretch
 	room      [6]stretch
-	// spans is set for a request across slots, and isBasket if that is a CAS.DO.
-	spans, isBasket bool
+	kind
 	// isClear is set once no earlier command bears on it. That cannot change.
 	isClear bool
 	// postponed counts the tries that its Precedence has ended. hasTried is set if it has waited for no rival since the last.
@@ -45,6 +44,9 @@ type Place struct {
 	// heirs are waiting for it to leave.
 	heirs []*Place
 }
+
+// kind has spans set for a request across slots, and isBasket if that is a CAS.DO.
+type kind struct{ spans, isBasket bool }
 
 // Wakes is the commands whose waits a call has ended. Its caller must run them.
 type Wakes []*Place
@@ -62,7 +64,7 @@ func (s *Sequence) Has(slot int) bool { return s.lanes[uint16(slot)] != nil }
 // SpansAny reports whether a request across slots has one that matches.
 func (s *Sequence) SpansAny(matches func(slot int) bool) bool {
 	for slot, l := range s.lanes {
-		if matches(int(slot)) && slices.ContainsFunc(l.stakes, func(st stake) bool { return st.place.spans }) {
+		if matches(int(slot)) && slices.ContainsFunc(l.stakes, func(st stake) bool { return st.spans }) {
 			return true
 		}
 	}
@@ -87,7 +89,7 @@ func (s *Sequence) begin(p *Place, spans bool) {
 		s.lanes = map[uint16]*lane{}
 	}
 	s.joined++
-	*p = Place{Wake: p.Wake, number: s.joined, spans: spans}
+	*p = Place{Wake: p.Wake, number: s.joined, kind: kind{spans: spans}}
 	p.stretches = p.room[:0]
 }
 
@@ -106,10 +108,10 @@ func (s *Sequence) add(p *Place, slot uint16, st stake) {
 	}
 	own := &p.stretches[at]
 	if own.length == mostStakes {
-		own.lane.stakes[len(own.lane.stakes)-1] = stake{place: p, number: p.number, role: needsSlot}
+		own.lane.stakes[len(own.lane.stakes)-1] = stake{place: p, number: p.number, kind: p.kind, role: needsSlot}
 		return
 	}
-	st.place, st.number = p, p.number
+	st.place, st.number, st.kind = p, p.number, p.kind
 	own.lane.add(st)
 	own.length++
 }

@@ -19,6 +19,8 @@ type stake struct {
 	// answered is when the cluster last answered an earlier command of its slot.
 	answered mono.Time
 	role     role
+	// Its place's kind is copied, since a scan would otherwise wait for the memory of each.
+	kind
 	// races is set for the pool and the claim of a clause that IsInARace.
 	races bool
 }
@@ -131,7 +133,7 @@ func (earlier *stake) mayBearOn(st *stake) bool {
 func (earlier *stake) bearingOn(st *stake) bearing {
 	alike := st.role == earlier.role && st.terms == earlier.terms
 	switch {
-	case !st.place.spans && !earlier.place.spans:
+	case !st.spans && !earlier.spans:
 		return none
 	case st.role == needsSlot || earlier.role == needsSlot:
 		return bars
@@ -146,7 +148,7 @@ func (earlier *stake) bearingOn(st *stake) bearing {
 	switch {
 	case st.role == releases && earlier.mayShowPool(), earlier.role == releases && st.mayShowPool():
 		return bars
-	case earlier.role == releases && st.place.isBasket && !st.races:
+	case earlier.role == releases && st.isBasket && !st.races:
 		return frees
 	}
 	return none
@@ -155,4 +157,4 @@ func (earlier *stake) bearingOn(st *stake) bearing {
 func (st *stake) glancesAt(other *stake) bool { return st.role == glances && other.role == takes }
 
 // mayShowPool reports whether the key may be a pool, whose end the command would see. A basket's votes tell of that.
-func (st *stake) mayShowPool() bool { return !st.place.isBasket && st.role != glances }
+func (st *stake) mayShowPool() bool { return !st.isBasket && st.role != glances }

@@ -1,6 +1,10 @@
 package basket
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/brightgate/tutti/internal/base/prefetch"
+)
 
 // This file makes the steps. Their words and messages are cut from memory that a busy sender lends, and uses again.
 
@@ -23,6 +27,9 @@ type outgoing struct {
 func (c *Coordinator) WriteTo(o *Outbox) {
 	c.outgoing = outgoing{o.steps[:0], o.words[:0], o.bytes[:0]}
 }
+
+// Prefetch has the memory loaded that every step needs. It may be called at any time.
+func (c *Coordinator) Prefetch() { prefetch.ToWrite(&c.request, &c.outgoing) }
 
 // keep takes over a message that has been appended to bytes.
 func (c *outgoing) keep(message []byte) []byte {

@@ -155,8 +155,10 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 		return
 	}
 	var sender Sender
+	var gate basket.Gate
+	commits := d.machine.Commits()
 	if call != nil {
-		sender = call.relay.Sender
+		sender, gate = call.relay.Sender, call.named.gate
 	}
 	for i := range steps {
 		d.metRival = d.metRival || steps[i].After > 0 || steps[i].Waits
@@ -178,7 +180,15 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 	d.mu.Unlock()
 
 	for i := range steps {
-		d.callFor(&steps[i], call, sender, b.now).start(b)
+		s := d.callFor(&steps[i], call, sender, b.now)
+		if gate != nil && (s.Waits || s.After > 0) {
+			gate.HeldUp()
+		}
+		if gate != nil && s.Decides {
+			gate.Admit(commits, s.admitted)
+		} else {
+			s.start(b)
+		}
 	}
 	if ends {
 		d.client.conductors.queue.leave(b, d, how)

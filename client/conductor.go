@@ -155,10 +155,8 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 		return
 	}
 	var sender Sender
-	var gate basket.Gate
-	commits := d.machine.Commits()
 	if call != nil {
-		sender, gate = call.relay.Sender, call.named.gate
+		sender = call.relay.Sender
 	}
 	for i := range steps {
 		d.metRival = d.metRival || steps[i].After > 0 || steps[i].Waits
@@ -180,15 +178,7 @@ func (d *conductor) advance(b *batch, event func(*basket.Coordinator) []basket.S
 	d.mu.Unlock()
 
 	for i := range steps {
-		s := d.callFor(&steps[i], call, sender, b.now)
-		if gate != nil && (s.Waits || s.After > 0) {
-			gate.HeldUp()
-		}
-		if gate != nil && s.Decides {
-			gate.Admit(commits, s.admitted)
-		} else {
-			s.start(b)
-		}
+		d.callFor(&steps[i], call, sender, b.now).start(b)
 	}
 	if ends {
 		d.client.conductors.queue.leave(b, d, how)

@@ -15,7 +15,6 @@ type named struct {
 	request  *basket.Request
 	several  basket.Several
 	reviewer Reviewer
-	gate     basket.Gate
 	stages   *Stages
 
 	// The rest is for any other. client is nil until it has been sent, and unknown until a copy has had that outcome.

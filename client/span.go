@@ -17,7 +17,6 @@ type Span struct {
 	// Reviewer and Stages may be nil.
 	Reviewer Reviewer
 	Stages   *Stages
-	Gate     basket.Gate
 }
 
 // Reviewer follows a Span. It is called under no lock.
@@ -29,9 +28,6 @@ type Reviewer interface {
 	CallsOff() bool
 }
 
-// HasPlenty reports whether a request takes from a pool that has lately had plenty.
-func (c *Client) HasPlenty(r *basket.Request) bool { return r.HasPlenty(&c.conductors.plenty) }
-
 // Span makes c a call that passes such a command on. Its result is Reply.
 func (c *Call) Span(s Span) {
 	c.describe(kindSpan, true, "")
@@ -40,7 +36,7 @@ func (c *Call) Span(s Span) {
 	if request.Room = min(s.Room, basket.MaxRoom); s.Sender != nil {
 		request.Caller = s.Sender.Caller()
 	}
-	c.named = &named{request: &request, several: s.Several, reviewer: s.Reviewer, gate: s.Gate, stages: s.Stages}
+	c.named = &named{request: &request, several: s.Several, reviewer: s.Reviewer, stages: s.Stages}
 	if s.Stages != nil {
 		s.Stages.counted = 0
 	}

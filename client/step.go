@@ -79,20 +79,6 @@ func (s *stepCall) start(b *batch) {
 	}
 }
 
-// admitted starts or ends a decision that a Gate has held.
-func (s *stepCall) admitted(yes bool) {
-	d := s.conductor
-	if b := (batch{client: d.client, now: d.client.now()}); yes {
-		s.start(&b)
-		b.flush()
-		return
-	}
-	d.mu.Lock()
-	d.machine.Abandon()
-	d.mu.Unlock()
-	s.finish(timeout(ErrNotApplied, nil))
-}
-
 // answered takes a reply that is no error. The steps that follow share their packets with those of the reader's other replies.
 func (s *stepCall) answered(b *batch, reply []byte) {
 	r := parser{rest: reply}

@@ -205,8 +205,6 @@ type coordination struct {
 	failedAt, resumedAt time.Duration
 	// hampered is set once a step has met a faulty link.
 	hampered bool
-	// gate may be nil.
-	gate basket.Gate
 }
 
 // excusedUntil returns when the time for freeing its keys begins, at the earliest, if a renewal arrives now.
@@ -279,19 +277,7 @@ func (co *coordination) proceed(steps []basket.Step) {
 		co.end(co.several.Reply(&result), nil)
 	}
 	for _, step := range steps {
-		if co.gate != nil && (step.Waits || step.After > 0) {
-			co.gate.HeldUp()
-		}
-		if co.gate != nil && step.Decides {
-			co.gate.Admit(co.machine.Commits(), func(yes bool) {
-				if yes {
-					co.take(step, step.After)
-					return
-				}
-				co.machine.Abandon()
-				co.w.after(0, func() { co.proceed(co.machine.Handle(step, basket.Reply{Fate: basket.NotApplied}, co.w.now-co.began)) })
-			})
-		} else if late := co.suffer(step); !co.dead {
+		if late := co.suffer(step); !co.dead {
 			co.take(step, step.After+late+max(co.thawsAt-co.w.now, 0))
 		}
 	}

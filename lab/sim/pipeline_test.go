@@ -44,9 +44,6 @@ type pipedOrder struct {
 	place   admission.Place
 	// precedence is that of its last try.
 	precedence basket.Precedence
-	// asking is nil unless it waits to commit. Restarts is set if it has been told not to.
-	asking   func(bool)
-	restarts bool
 	// result is empty until it is over.
 	result string
 	// sent and over are when it joined and left. Then is called after that, unless it is nil.
@@ -149,7 +146,6 @@ func (o *pipedOrder) join() {
 	call := callOf(o.args())
 	if _, err := call.Slot(); err != nil {
 		o.request, _, _ = basket.ParseAny(call.Args)
-		o.place.HasPlenty = func() bool { return o.request.HasPlenty(&o.caller.plenty) }
 		o.sequence.JoinSpan(&o.place, o.request)
 	} else {
 		var uses admission.Footprint
@@ -163,8 +159,6 @@ func (o *pipedOrder) resume() {
 	const timeout = 10 * time.Second
 	isAheadInLine := func(other *pipedOrder) bool { return other.request == nil && other.result == "" }
 	switch {
-	case o.asking != nil:
-		o.Admit(true, o.asking)
 	case o.request == nil && slices.ContainsFunc(o.orders[:slices.Index(o.orders, o)], isAheadInLine):
 		o.after(o.latency, o.resume)
 	case !o.start():
@@ -173,10 +167,7 @@ func (o *pipedOrder) resume() {
 	default:
 		request, several, _ := basket.ParseAny(o.args())
 		request.Precedence, request.Waited = o.precedence, o.now-o.sent
-		o.caller.conduct(request, several, timeout, o.ended).gate = o
-		if o.restarts = false; !o.precedence.OnlyRefusal {
-			o.place.Run().Run()
-		}
+		o.caller.conduct(request, several, timeout, o.ended)
 	}
 }
 
@@ -184,24 +175,6 @@ func (o *pipedOrder) start() (starts bool) {
 	o.precedence, starts = o.place.Start()
 	return starts
 }
-
-// Admit implements basket.Gate.
-func (o *pipedOrder) Admit(commits bool, answer func(bool)) {
-	verdict := admission.Send
-	if commits {
-		verdict = o.place.AskToCommit()
-	}
-	if o.asking = answer; verdict == admission.Wait {
-		return
-	}
-	o.asking, o.restarts = nil, verdict == admission.Restart
-	if answer(!o.restarts); !o.restarts {
-		o.place.Sent().Run()
-	}
-}
-
-// HeldUp implements basket.Gate.
-func (o *pipedOrder) HeldUp() { o.place.Stall().Run() }
 
 func (o *pipedOrder) ended(reply any, err error) {
 	switch {
@@ -213,10 +186,9 @@ func (o *pipedOrder) ended(reply any, err error) {
 			o.ended(reply, err)
 		})
 		return
-	case errors.Is(err, client.ErrNotApplied) && (o.restarts || o.precedence != basket.Precedence{}):
+	case errors.Is(err, client.ErrNotApplied) && o.precedence != basket.Precedence{}:
 		o.reach(map[bool]string{false: "basket waits for an earlier delete", true: "basket waits for its rivals"}[o.precedence.OnlyRefusal])
 		o.place.Postpone()
-		o.HeldUp()
 		o.resume()
 		return
 	}

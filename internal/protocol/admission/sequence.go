@@ -30,8 +30,6 @@ const fewLanes = 7
 type Place struct {
 	// Wake is called when a wait may be over, so that the command asks again.
 	Wake func()
-	// HasPlenty reports whether the pool of a basket has lately had so much that the order of its takes cannot matter.
-	HasPlenty func() bool
 
 	number uint64
 	// stretches has one for each of its slots, and is nil once it has left. Room backs it for most.
@@ -45,9 +43,6 @@ type Place struct {
 	hasTried  bool
 	// heirs are waiting for it to leave.
 	heirs []*Place
-	// followers are waiting for its progress to change.
-	progress  progress
-	followers []*Place
 }
 
 // kind has spans set for a request across slots, and isBasket if that is a CAS.DO.
@@ -94,7 +89,7 @@ func (s *Sequence) begin(p *Place, spans bool) {
 		s.lanes = map[uint16]*lane{}
 	}
 	s.joined++
-	*p = Place{Wake: p.Wake, HasPlenty: p.HasPlenty, number: s.joined, kind: kind{spans: spans}}
+	*p = Place{Wake: p.Wake, number: s.joined, kind: kind{spans: spans}}
 	p.stretches = p.room[:0]
 }
 
@@ -183,16 +178,7 @@ func (p *Place) Start() (_ basket.Precedence, starts bool) {
 	if awaited != nil {
 		awaited.heirs = append(awaited.heirs, p)
 	}
-	if awaited != nil {
-		return basket.Precedence{}, false
-	}
-	held := p.earlierTake(stalled)
-	if held != nil && p.postponed > 0 {
-		held.followers = append(held.followers, p)
-		return basket.Precedence{}, false
-	}
-	precedence := basket.Precedence{OnlyRefusal: len(rivals) > 0 || held != nil, AfterDelete: a.freeing != nil}
-	return precedence, true
+	return basket.Precedence{OnlyRefusal: len(rivals) > 0, AfterDelete: a.freeing != nil}, awaited == nil
 }
 
 func inOrder(a, b *Place) int { return cmp.Compare(a.number, b.number) }
@@ -227,8 +213,8 @@ func (s *Sequence) Leave(p *Place, answered mono.Time) Wakes {
 	if len(s.lanes) == 0 && s.grown {
 		s.lanes, s.grown = nil, false
 	}
-	wakes := append(p.heirs, p.followers...)
-	p.stretches, p.heirs, p.followers = nil, nil, nil
+	wakes := p.heirs
+	p.stretches, p.heirs = nil, nil
 	slices.SortFunc(wakes, inOrder)
 	return wakes
 }

@@ -1,7 +1,5 @@
 package basket
 
-import "slices"
-
 // Precedence says which outcomes a request must leave until some earlier commands of its caller have ended. If it is about
 // to have one of those, it ends as NotApplied instead, and its sender tries again later. The zero Precedence allows any.
 type Precedence struct {
@@ -29,23 +27,4 @@ func (c *Coordinator) isPremature(outcome Result) bool {
 	}
 	return r.AfterDelete && (outcome.Failed > 0 && r.Clauses[outcome.Failed-1].FollowsDeletes() ||
 		c.anyPart(func(p *part) bool { return p.vote.NeedsClaims }))
-}
-
-// A Gate orders the decisions of one caller's requests.
-type Gate interface {
-	// Admit comes before a decision is sent. It calls answer once, at any time. If the answer is no, the step must end as NotApplied.
-	Admit(commits bool, answer func(yes bool))
-	// HeldUp is told when the request has had to wait for another.
-	HeldUp()
-}
-
-// Commits reports whether the decision that the Coordinator has just returned would apply the request, and cannot have done so yet.
-func (c *Coordinator) Commits() bool { return c.result.Applied() && !c.doubted }
-
-// Abandon comes before a Gate's no.
-func (c *Coordinator) Abandon() { c.request.OnlyRefusal = true }
-
-// HasPlenty reports whether a request takes from a pool that has lately had plenty.
-func (r *Request) HasPlenty(p *Plenty) bool {
-	return slices.ContainsFunc(r.Clauses, func(c Clause) bool { return c.Verb == Take && p.Hint(c.Pool).ExpectsSuccess() })
 }

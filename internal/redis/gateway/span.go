@@ -35,11 +35,8 @@ type span struct {
 	// joined is when it was taken in, answered is as in a line, and started is when the call was.
 	joined, answered, started time.Time
 	// launched is as in a line.
-	launched mono.Time
-	stages   client.Stages
-	// asking is nil unless it waits to commit. Restarts is set if it has been told not to.
-	asking      func(yes bool)
-	restarts    bool
+	launched    mono.Time
+	stages      client.Stages
 	isCalledOff atomic.Bool
 }
 
@@ -51,9 +48,7 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 	s := &span{caller: c, account: c.account, command: f, request: request, several: several, slots: f.Uses.Slots()}
 	s.room, s.joined, s.answered = f.ReplyLimit/valueCopies, time.Now(), f.Arrived
 	s.call.Done = func(*client.Call) { s.ended() }
-	cluster := c.account.client.Load()
-	hasPlenty := cluster != nil && cluster.HasPlenty(request)
-	s.place.Wake, s.place.HasPlenty = s.resume, func() bool { return hasPlenty }
+	s.place.Wake = s.start
 	f.Place, f.Permit = &s.place, c.enter(f.Uses, s.joined, &f.PermitRoom)
 	if s.permit = f.Permit; f.Writes {
 		c.sender.CatchUp()
@@ -65,39 +60,6 @@ func (c *caller) Span(f *resp.Forwarded, request *basket.Request, several basket
 	c.sequence.JoinSpan(&s.place, request)
 	c.mu.Unlock()
 	s.start()
-}
-
-func (s *span) resume() {
-	if s.asking != nil {
-		s.Admit(true, s.asking)
-	} else {
-		s.start()
-	}
-}
-
-// Admit implements basket.Gate.
-func (s *span) Admit(commits bool, answer func(yes bool)) {
-	verdict := admission.Send
-	s.caller.mu.Lock()
-	if s.asking = answer; commits {
-		verdict = s.place.AskToCommit()
-	}
-	if s.caller.mu.Unlock(); verdict == admission.Wait {
-		return
-	}
-	s.asking, s.restarts = nil, verdict == admission.Restart
-	if answer(verdict == admission.Send); verdict == admission.Send {
-		s.caller.progress(s.place.Sent).Run()
-	}
-}
-
-// HeldUp implements basket.Gate.
-func (s *span) HeldUp() { s.caller.progress(s.place.Stall).Run() }
-
-func (c *caller) progress(note func() admission.Wakes) admission.Wakes {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return note()
 }
 
 // startAfter follows a wait at the fence. The time is as for a holder's takeTurn.
@@ -129,11 +91,8 @@ func (s *span) start() {
 	case f.Permit.Stage() == admission.Waiting:
 		c.gateway.awaitFence(f.Permit, deadline, s.startAfter)
 	default:
-		s.call.Span(client.Span{Request: *s.request, Several: s.several, Room: s.room, Sender: s, Reviewer: s, Gate: s, Stages: &s.stages,
+		s.call.Span(client.Span{Request: *s.request, Several: s.several, Room: s.room, Sender: s, Reviewer: s, Stages: &s.stages,
 			Payer: c.payer, Group: c.gateway.sources.groupOf(c.source, f.Writes)})
-		if s.restarts = false; !precedence.OnlyRefusal {
-			defer c.progress(s.place.Run).Run()
-		}
 		cluster.Start(&s.call)
 	}
 }
@@ -209,14 +168,13 @@ func (s *span) ended() {
 // triesAgain reports whether a call that has had no effect was held back by its Precedence, or has run beside earlier commands of its
 // slots that were being served.
 func (s *span) triesAgain() bool {
-	c, hadPrecedence := s.caller, s.restarts || s.request.Precedence != basket.Precedence{}
+	c, hadPrecedence := s.caller, s.request.Precedence != basket.Precedence{}
 	c.mu.Lock()
 	if hadPrecedence {
 		s.place.Postpone()
 	}
 	hasGainedTime := c.gateway.pauses.timeOf(s.place.Answered()).After(s.started)
 	c.mu.Unlock()
-	s.HeldUp()
 	hasTime := hadPrecedence || hasGainedTime && !s.isPartlyDown(patience)
 	return hasTime && !s.isCalledOff.Load() && s.hindrance() == nil
 }

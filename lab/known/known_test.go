@@ -52,6 +52,7 @@ func TestKnownF78(t *testing.T) { show(t) }
 func TestKnownF79(t *testing.T) { show(t) }
 func TestKnownF80(t *testing.T) { show(t) }
 func TestKnownF82(t *testing.T) { show(t) }
+func TestKnownF84(t *testing.T) { show(t) }
 func TestKnownF86(t *testing.T) { show(t, "TUTTI_OLD="+devtest.Release(t, "0.3.0")) }
 
 func TestKnownK14(t *testing.T) { show(t) }

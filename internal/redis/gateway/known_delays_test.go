@@ -54,6 +54,22 @@ func TestKnownK29ALongPipelineIsRefusedOnSlowNodes(t *testing.T) {
 	knownbug.Expect(t, "K29", failure)
 }
 
+func TestKnownK16ALaterBasketGetsAPoolsLastUnit(t *testing.T) {
+	t.Parallel()
+	l := listenAnywhere(t)
+	var secondTakes atomic.Bool
+	c := call(t, gatewayTo(t, choosy{newTestNode(l), kv.Undecided, func(r *kv.Request) bool {
+		secondTakes.CompareAndSwap(false, r.Slot == slot.Of("other") && r.StartBy != 0)
+		return r.Slot == slot.Of("slow") && !secondTakes.Load()
+	}}, l))
+	c.send("CAS.DO slow TAKE pool {pool}1 1 OF 1", "CAS.DO other TAKE pool {pool}2 1 OF 1")
+	var failure error
+	if first := c.reply(); first == "[0 1]" {
+		failure = fmt.Errorf("the first gets %s, and the second %s", first, c.reply())
+	}
+	knownbug.Expect(t, "K16", failure)
+}
+
 // The library has one connection for all its callers. The payment's own slot is idle.
 func TestKnownL25APaymentWaitsBehindTheNewHoldsOfItsLibrary(t *testing.T) {
 	g, hurry := slowSlot(t, time.Millisecond)

@@ -349,12 +349,12 @@ func (p *pool) redate(settled []byte) {
 	if p.tx.basis.Queue == nil {
 		return
 	}
-	found, seen := pool{tx: p.tx}, map[string]bool{string(settled): true}
+	found, seen := pool{tx: p.tx, key: p.key}, map[string]bool{string(settled): true}
 	for part := range p.tx.basis.Queue.Parts {
-		for _, key := range table.KeysOfPart(part) {
-			if e := p.tx.loadUntimed(key); e.IsMark() && !seen[string(key)] {
+		for key := range table.KeysOfPart(part) {
+			if e := found.tx.loadUntimed(key); e.IsMark() && !seen[string(key)] {
 				seen[string(key)], e = true, soonest(table.ReadMark(e))
-				if c := table.ReadClaim(e); c.Amount != 0 && bytes.Equal(c.Pool, p.key) {
+				if c := table.ReadClaim(e); c.Amount != 0 && bytes.Equal(c.Pool, found.key) {
 					found.count(e, c.Amount, markedStake)
 				}
 			}

@@ -113,7 +113,7 @@ func (q *Queue) IsOver() bool { return q.isEmpty() && q.readersOwe == 0 }
 
 // needsOfPart returns those of the marks that a part's entry lists.
 func needsOfPart(part table.Entry, keys *table.Table) (needs []need) {
-	for _, key := range table.KeysOfPart(part) {
+	for key := range table.KeysOfPart(part) {
 		marked, _ := keys.Get(key)
 		m := table.ReadMark(marked)
 		var takesFrom []byte

@@ -196,7 +196,7 @@ func (ds *OpenParts) Follow(seq table.Seq, changes []table.Entry, keys *table.Ta
 
 func (ds *OpenParts) addPart(part table.Entry, keys *table.Table, watches func(key []byte) bool) *OpenPart {
 	marks, watched := make([]table.Mark, 0, table.UsualKeys), false
-	for _, key := range table.KeysOfPart(part) {
+	for key := range table.KeysOfPart(part) {
 		marked, _ := keys.Get(key)
 		m := table.ReadMark(marked)
 		base, intent := table.ReadClaim(m.Base), table.ReadClaim(m.Intent)

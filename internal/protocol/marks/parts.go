@@ -136,7 +136,11 @@ func (ps Parts) join(m *table.Mark, key []byte) {
 
 // CheckKey refuses if a part exists, and the key is not one of its own.
 func (ps Parts) CheckKey(id, key []byte) {
-	if e, exists := ps.Load(table.HiddenName(table.PartForm, id)); exists && !slices.ContainsFunc(table.KeysOfPart(e), func(k []byte) bool { return bytes.Equal(k, key) }) {
+	e, exists := ps.Load(table.HiddenName(table.PartForm, id))
+	for own := range table.KeysOfPart(e) {
+		exists = exists && !bytes.Equal(own, key)
+	}
+	if exists {
 		ps.Refuse(errOtherPart)
 	}
 }
@@ -146,7 +150,7 @@ type Intent struct{ Old, New table.Entry }
 
 // IntentsOf returns those of a part's entry, which must be in the table.
 func IntentsOf(part table.Entry, keys *table.Table) (intents []Intent) {
-	for _, key := range table.KeysOfPart(part) {
+	for key := range table.KeysOfPart(part) {
 		seen := func(e table.Entry) table.Entry {
 			if shown, present := e.Shown(); present {
 				return shown
@@ -183,12 +187,12 @@ func (ps Parts) Settle(id []byte, committed bool, position table.Seq) (note []by
 	if b.Audience != nil {
 		b.Audience.Settles(part.Key, committed, position)
 	}
-	keys := table.KeysOfPart(part)
-	marked := slices.Grow(make([]table.Entry, 0, table.UsualKeys), len(keys))[:len(keys)]
-	for i, key := range keys {
-		marked[i], _ = ps.Load(key)
+	marked := make([]table.Entry, 0, table.UsualKeys)
+	for key := range table.KeysOfPart(part) {
+		e, _ := ps.Load(key)
+		marked = append(marked, e)
 		// Pools must be out of their marks before any claim is counted.
-		if m := table.ReadMark(marked[i]); m.Base.IsPool() {
+		if m := table.ReadMark(e); m.Base.IsPool() {
 			ps.Change(m.Base)
 		}
 	}

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"iter"
+
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/elapsed"
 )
@@ -82,13 +84,13 @@ func (m Mark) HoldsReply() bool { return m.Intent.Kind == Saved }
 // UsualKeys is how many keys a part can have before its lists must grow.
 const UsualKeys = 6
 
-// KeysOfPart returns the keys that a part's entry lists.
-func KeysOfPart(e Entry) [][]byte {
-	keys, r := make([][]byte, 0, UsualKeys), e.Fields()
-	for r.Bytes(); r.More(); {
-		keys = append(keys, r.Bytes())
+// KeysOfPart yields the keys that a part's entry lists.
+func KeysOfPart(e Entry) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		r := e.Fields()
+		for r.Bytes(); r.More() && yield(r.Bytes()); {
+		}
 	}
-	return keys
 }
 
 // PartNote returns the note of a part's entry, or false for any other entry.

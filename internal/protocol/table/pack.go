@@ -128,7 +128,7 @@ func (p *packer) value(e *Entry) {
 		p.field(ReadClaim(*e).Pool)
 	case f == PartForm:
 		p.field(attemptIn(e.Key))
-		for _, key := range KeysOfPart(*e) {
+		for key := range KeysOfPart(*e) {
 			p.field(key)
 		}
 	case f == CommitForm, f == RemnantForm:

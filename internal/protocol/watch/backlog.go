@@ -34,7 +34,7 @@ type backlog struct {
 }
 
 func newBacklog(prefix string) *backlog {
-	return &backlog{prefix: prefix, doubts: map[*marks.OpenPart]beginning{}, pools: hanging{}, taken: takenPools{}}
+	return &backlog{prefix: prefix, doubts: map[*marks.OpenPart]beginning{}}
 }
 
 // A beginning is where a doubt began: at a write, or just after it.
@@ -241,6 +241,9 @@ func (b *backlog) next() *heldWrite {
 		w := b.writes[0]
 		b.writes[0], b.writes, b.bytes = nil, b.writes[1:], b.bytes-heldWriteBytes
 		if w.pools != nil || len(b.taken) > 0 {
+			if b.pools == nil {
+				b.pools, b.taken = hanging{}, takenPools{}
+			}
 			b.bytes -= len(w.entries)
 			b.pools.correct(w)
 			b.taken.correct(w, b.pools)

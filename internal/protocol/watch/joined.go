@@ -8,6 +8,9 @@ import (
 // withoutUndoneDeletes leaves out each delete whose key is written again. A delete gets the version of its
 // message, so that key's version would otherwise seem to fall.
 func withoutUndoneDeletes(changes []byte) []byte {
+	if !hasDeletes(changes) {
+		return changes
+	}
 	// last has, for each key, how many bytes follow its last entry.
 	last := map[string]int{}
 	for r := codec.NewReader(changes); r.More(); {
@@ -21,4 +24,11 @@ func withoutUndoneDeletes(changes []byte) []byte {
 		}
 	}
 	return kept
+}
+
+func hasDeletes(changes []byte) (found bool) {
+	for r := codec.NewReader(changes); r.More() && !found; {
+		found = table.ReadEntry(&r).Deletes()
+	}
+	return found
 }

@@ -243,11 +243,9 @@ func (n *Node) receive(from quorum.NodeID, payload []byte) {
 	}
 	for len(payload) > 0 {
 		if core.IsForLanes(payload) {
-			payload, err = n.deliver(from, payload)
+			payload, err = n.deliver(from, payload, false)
 		} else {
-			n.lock()
-			payload, err = n.core.Receive(from, payload)
-			n.unlockQuietly()
+			payload, err = n.receiveAlone(from, payload)
 		}
 		n.syncIfNeeded()
 	}
@@ -256,13 +254,38 @@ func (n *Node) receive(from quorum.NodeID, payload []byte) {
 	}
 }
 
-// deliver takes writes and acknowledgements to their lanes, and returns the rest of the payload.
-func (n *Node) deliver(from quorum.NodeID, payload []byte) (rest []byte, err error) {
+// longestTurn bounds the time for which one link keeps all the lanes.
+const longestTurn = 5 * time.Millisecond
+
+// receiveAlone takes a payload that begins with a message for the whole node, and returns the rest. Having waited for the lanes, it may keep
+// them for as long. Otherwise a link would wait for a busy lane at each change between the two kinds of message, and fall ever further behind.
+func (n *Node) receiveAlone(from quorum.NodeID, payload []byte) (rest []byte, err error) {
+	asked := n.clock.Now()
+	n.lock()
+	now := n.clock.Now()
+	until := now.Add(min(now.Sub(asked), longestTurn))
+	for rest, err = n.core.Receive(from, payload); len(rest) > 0 && n.clock.Now() < until; {
+		if core.IsForLanes(rest) {
+			rest, err = n.deliver(from, rest, true)
+		} else {
+			rest, err = n.core.Receive(from, rest)
+		}
+	}
+	n.unlockQuietly()
+	return rest, err
+}
+
+// deliver takes writes and acknowledgements to their lanes, and returns the rest of the payload. The caller may have locked them all.
+func (n *Node) deliver(from quorum.NodeID, payload []byte, locked bool) (rest []byte, err error) {
 	sorter := n.sorters.Get().(*core.Sorter)
 	rest, err = sorter.Sort(from, payload)
 	var addressed laneSet
 	for i := range sorter.Parcels {
-		if !sorter.Parcels[i].Empty() {
+		switch p := &sorter.Parcels[i]; {
+		case p.Empty():
+		case locked:
+			n.lanes[i].core.Deliver(from, p)
+		default:
 			addressed |= 1 << i
 		}
 	}

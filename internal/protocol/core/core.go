@@ -159,6 +159,8 @@ type Core struct {
 	stats      Stats
 	// broadcasts is the settler's.
 	broadcasts broadcasts
+	// asksPaidAt is when the answers to overdue parts will have had no more than their share of the time.
+	asksPaidAt mono.Time
 	elections  []Election
 	feeding    feeding
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/brightgate/tutti/internal/base/mono"
 	"github.com/brightgate/tutti/internal/base/slot"
@@ -99,6 +100,10 @@ func (s settler) passOn(m participant.Message, leader quorum.NodeID) {
 	}
 }
 
+// When a hot home falls behind, all its requests' parts become overdue, and ask. Their questions pass the clients, and hold up the
+// acknowledgements that follow them. So after a burst, homes that are in use give them one part in so many of the time. The rest ask again.
+const asksShare, asksBurst = 8, 20 * time.Millisecond
+
 func (s settler) receive(m participant.Message) {
 	id := s.ensembleOf(&m)
 	rec := s.Meta().Ensemble(id)
@@ -111,6 +116,13 @@ func (s settler) receive(m participant.Message) {
 	} else if !h.Leads() {
 		s.passOn(m, h.Route().Node)
 		return
+	}
+	if m.Kind == participant.Ask && s.peer(id).HasTickets() {
+		began := s.env.Clock()
+		if s.asksPaidAt = max(s.asksPaidAt, began); s.asksPaidAt.Sub(began) > asksShare*asksBurst {
+			return
+		}
+		defer func() { s.asksPaidAt = s.asksPaidAt.Add(asksShare * s.env.Clock().Sub(began)) }()
 	}
 	lane := s.LaneOf(id)
 	lane.submit(id, &kv.Request{Op: &m, Slot: m.Slot(), Pass: kv.Pass{Early: true}, Finish: func(outcome kv.Outcome, _ quorum.NodeID) {

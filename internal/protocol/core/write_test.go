@@ -33,9 +33,15 @@ const benchNodes, benchEnsembles = 5, 4096
 type benchFleet struct {
 	nodes []*benchNode
 	now   mono.Time
+	// slowness is the time that passes with each reading of the clock.
+	slowness time.Duration
 }
 
-func (f *benchFleet) Now() mono.Time                    { return f.now }
+func (f *benchFleet) Now() mono.Time {
+	f.now = f.now.Add(f.slowness)
+	return f.now
+}
+
 func (f *benchFleet) Awake() (mono.Time, time.Duration) { return f.now, time.Duration(f.now) }
 func (f *benchFleet) Read() wallclock.Reading {
 	return wallclock.Reading{Now: f.now, Steady: time.Duration(f.now), System: table.Wall(f.now / 1000)}
@@ -56,12 +62,12 @@ func (*benchNode) Aim(quorum.NodeID)                                    {}
 func (*benchNode) Rest() int                                            { return 0 }
 func (*benchNode) Silence(quorum.NodeID) (time.Duration, time.Duration) { return time.Hour, time.Hour }
 
-func newBenchFleet(b *testing.B) *benchFleet {
+func newBenchFleet(b testing.TB, ensembles int) *benchFleet {
 	var records []*meta.Node
 	for id := range quorum.NodeID(benchNodes) {
 		records = append(records, &meta.Node{ID: id + 1, Name: fmt.Sprint("n", int(id))})
 	}
-	genesis, err := root.Genesis(meta.Cluster{ID: 1, Ensembles: benchEnsembles, Peers: benchNodes, Lease: 350 * time.Millisecond}, records)
+	genesis, err := root.Genesis(meta.Cluster{ID: 1, Ensembles: ensembles, Peers: benchNodes, Lease: 350 * time.Millisecond}, records)
 	must(b, err)
 	f := &benchFleet{now: mono.Time(time.Hour)}
 	for _, rec := range records {
@@ -83,7 +89,7 @@ func newBenchFleet(b *testing.B) *benchFleet {
 }
 
 // round has each node receive, tick and sync once.
-func (f *benchFleet) round(b *testing.B) {
+func (f *benchFleet) round(b testing.TB) {
 	f.now = f.now.Add(2 * time.Millisecond)
 	for _, n := range f.nodes {
 		for _, from := range f.nodes {
@@ -141,7 +147,7 @@ func (h *holdPair) Run(tx *kv.Txn) {
 // BenchmarkWrite is the protocol's work for a write of two of 400,000 keys, on all five of its nodes together.
 func BenchmarkWrite(b *testing.B) {
 	const pairs, perRound = 200_000, 1024
-	f, random := newBenchFleet(b), rand.New(rand.NewPCG(3, 4))
+	f, random := newBenchFleet(b, benchEnsembles), rand.New(rand.NewPCG(3, 4))
 	holds, leaders := make([]holdPair, 4*perRound), f.nodes[0].Routes().Leaders
 	var waiting [benchNodes][4][]Submission
 	var hints []table.Hint

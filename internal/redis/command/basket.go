@@ -47,7 +47,9 @@ func (s *Spec) MaySpan() bool { return s.Keys.more == inRequest || basket.Severa
 func (s *Spec) IsStep() bool { return s.IsInternal() && s.Keys.Last == 1 }
 
 // NeedsItsLeader reports whether the command is a cheap step that cannot be answered as a read, although it writes nothing.
-func (s *Spec) NeedsItsLeader() bool { return s.Name == basket.OpenCommand }
+func (s *Spec) NeedsItsLeader() bool {
+	return s.Name == basket.OpenCommand || s.Name == basket.KeepCommand || s.Name == basket.CloseCommand
+}
 
 // Estimate stands in for a step that writes, to find what that would cost without running it. A prepare pays for copying
 // the values that it marks. Settling them copies no more.

@@ -27,7 +27,7 @@ Unpacking cannot prefetch, and a cool ensemble's followers then wait for memory.
 |---|--:|---|
 | Every write with a record (f9473298) | 39% | p50 of 61 ms (47–85) |
 | While an earlier write is uncommitted (6f18ee90) | 48 to 51% | p50 of 50 ms (38–69). Near the peak, packing and unpacking took 4% of all CPU. |
-| **While the ensemble makes over 200 writes a second** | 39% | PACKCOST |
+| **While the ensemble makes over 200 writes a second** | 39% | Packing and unpacking took 1.3% of all CPU at 2,000 orders a second, and spare the checks of a whole write. |
 
 I had expected the second rule to find just the hot ensembles. But a hot pool's first write after each commit went whole, and near the peak commits are so slow that cool ensembles often qualified.
 
@@ -39,7 +39,6 @@ These are the bytes of all writes that the hottest pool's ensemble sent to each 
 |---|--:|--:|
 | 0.5.0, MB | 3.92 | 5.21 |
 | Packing alone | 1.52, or 39% | 2.52, or 48% |
-WITHPOOL
 
 The disks get the same records as before.
 

@@ -380,7 +380,7 @@ func TestAResendThatWaitsForAMarkedReplyGetsItHoweverShortItsKeep(t *testing.T) 
 
 func TestAClosedPrefixKeepsNoResendFromAMarkedReply(t *testing.T) {
 	t.Parallel()
-	for _, prefix := range []string{"{a}seat", "{a}"} {
+	for _, c := range []struct{ prefix, line string }{{"{a}seat", lateHold("{a}r")}, {"{a}", lateHold("{a}r")}, {"{a}", "CAS.CANCEL {a}r"}} {
 		withLateParts(t, calm(4, 1), []string{"{a}r"}, func(s *story, _ []*node, request string) {
 			_, steps := s.upToLateDecision(lateHold(request))
 			s.answer(steps[0])
@@ -388,9 +388,9 @@ func TestAClosedPrefixKeepsNoResendFromAMarkedReply(t *testing.T) {
 				s.leader(1).runOp(1, opFunc(func(tx *kv.Txn) { kv.Raw{Txn: tx}.SetClosures(kv.Closures{List: list}) }), 0, func(kv.Outcome) {})
 				s.pass(10 * ms)
 			}
-			closeAll(kv.Closure{Job: kv.Job{Prefix: []byte(prefix)}})
+			closeAll(kv.Closure{Job: kv.Job{Prefix: []byte(c.prefix)}})
 			s.require(s.exchange("GET {a}seat2").outcome == kv.PrefixClosed && !s.unmarked(), "the story needs a closed prefix, and marks")
-			s.requireAnswer(lateHold(request), "[1 ")
+			s.requireAnswer(c.line, "[1 ")
 			closeAll()
 		})
 	}

@@ -83,6 +83,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [F230](f230-a-reply-that-ended-unread.md), [F231](f231-more-tickets-than-places.md), [F240](f240-a-resend-at-a-closed-prefix.md) | three wrong answers of its first form: a second write, an oversold seat map, and a resend that a closed prefix kept out |
 | [takes-are-concurrent](takes-are-concurrent.md) | the gateway no longer predicts a pool's leader; what a connection's order would cost; the gateway's own cost |
 | [F84](f84-a-delete-passed-a-check.md), [F133](f133-a-copy-after-a-later-basket.md), [F220](f220-a-crowd-refused-one-by-one.md) | a delete passed a check, a copy applied after a later basket, and a crowd was refused one by one |
+| [F270, F271](f270-a-draft-that-ended-and-a-long-chain.md) | the fixes of those showed a subscriber a reply's end too soon, and left a seat map stale on slow disks |
 | [F87 to F89](f87-losers-beside-busy-holders.md) | losers at a sold-out pool were not told while its holders paid, extended or shrank their claims |
 
 | Release 0.5.0 | |

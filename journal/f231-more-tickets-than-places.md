@@ -12,7 +12,7 @@
 | Turn the decision down if its pool has had units back since its ticket | At a sold-out pool that is every winner. Exact reads and `MAX` would have to be tracked too. |
 | Prepare the pool whenever an order is watched and not alone | It is exact and simple, but on few ensembles a seat map would bring the old sell-out back. |
 
-**Fix.** A request with a late part has no position in another ensemble. Its subscribers get all the writes from its prepare to its apply as one message, which is always exact. So that such messages end (S55), the leader asks for positions again once one has waited for three parts in turn. The request then begins again, and prepares every part.
+**Fix.** A request with a late part has no position in another ensemble. Its subscribers get all the writes from its prepare to its apply as one message, which is always exact. So that such messages end (S55), the leader asks for positions again once one has waited for three parts in turn, or [for 300 ms](f270-a-draft-that-ended-and-a-long-chain.md). The request then begins again, and prepares every part.
 
 A coordinator that mostly needs positions anyway prepares every part from the start, unless the pool is scarce. Then only the few who win units go without a position.
 

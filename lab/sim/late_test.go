@@ -400,13 +400,15 @@ func TestAClosedPrefixKeepsNoResendFromAMarkedReply(t *testing.T) {
 func TestASubscriberKeepsUpWithLateOrdersAndNeverSeesTheirPoolOversold(t *testing.T) {
 	t.Parallel()
 	const units = 5
-	for _, tag := range []string{"", "{a}", "{b}"} {
-		p := calm(3, 3)
-		p.latency, p.syncTime = ms, ms
+	for run, tag := range []string{"", "{a}", "{b}", ""} {
+		p, length, longestSilence := calm(3, 3), 3*time.Second, 150*ms
+		if p.latency, p.syncTime = ms, ms; run == 3 {
+			p.syncTime, p.lease, length, longestSilence = 200*ms, time.Second, 60*time.Second, 1800*ms
+		}
 		tell(t, p, func(s *story) {
 			s.settle()
 			s.exchange(fmt.Sprint("POOL.SET {a}pool ", units))
-			watcher, heardAt, end, orders := s.watchRowFrom("door"), s.now, s.now+3*time.Second, 0
+			watcher, heardAt, end, orders := s.watchRowFrom("door"), s.now, s.now+length, 0
 			watcher.check = func(frame.Frame) {
 				s.require(len(watcher.keys) <= units, "the subscriber has %d tickets", len(watcher.keys))
 				heardAt = s.now
@@ -431,9 +433,46 @@ func TestASubscriberKeepsUpWithLateOrdersAndNeverSeesTheirPoolOversold(t *testin
 			}
 			for ; s.now < end; s.pass(ms) {
 				watcher.history()
-				s.require(s.now-heardAt < 150*ms, "the subscriber has heard nothing for %v", s.now-heardAt)
+				s.require(s.now-heardAt < longestSilence, "the subscriber has heard nothing for %v", s.now-heardAt)
 			}
 			s.await("all are answered", func() bool { return c.underWay == 0 })
+		})
+	}
+}
+
+func TestASubscriberKeepsAReplyWhoseApplyComesAfterItsKeep(t *testing.T) {
+	t.Parallel()
+	withLateParts(t, calm(4, 1), []string{"{b}r"}, func(s *story, _ []*node, request string) {
+		s.exchange("POOL.SET {c}pool 1")
+		watcher := s.watchRowFrom("r")
+		_, steps := s.upToLateDecision("CAS.DO " + request + " KEEP 200 TAKE {c}pool {c}claim 1")
+		s.answer(steps[0])
+		s.pass(250 * ms)
+		s.exchange("SET {c}brief x PX 1")
+		s.pass(5 * ms)
+		s.exchange("GET {c}brief")
+		s.await("the reply is applied", s.unmarked)
+		s.await("its ticket has gone", func() bool { return !s.isLocked(request) })
+		s.pass(10 * ms)
+		history := watcher.history()
+		s.require(history == "[][r]", "the subscriber's copies are %s", history)
+	})
+}
+
+func TestAMessageThatHasWaitedForLongIsJoinedByNoFurtherLatePart(t *testing.T) {
+	t.Parallel()
+	for waited, late := range map[time.Duration]bool{100 * ms: true, 400 * ms: false} {
+		onPatientStage(t, func(s *story) {
+			s.locksParts, s.runsLate = true, true
+			s.exchange("POOL.SET {a}pool 2")
+			s.watchRow().history()
+			first, firstSteps := s.upToLateDecision("CAS.DO {a}r1 SET {b}1 x TAKE {a}pool {a}1 1")
+			s.pass(waited)
+			c := s.newCoordinator("CAS.DO {a}r2 SET {b}2 x TAKE {a}pool {a}2 1")
+			steps := s.takeUpTo(basket.DecideCommand, c, c.Start())
+			s.require(len(steps[0].Args) > 3 == late, "after %v, the next request's decision has %d words", waited, len(steps[0].Args))
+			s.finishLate(c, steps)
+			s.finishLate(first, firstSteps)
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/bulk"
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/participant"
 	"github.com/brightgate/tutti/internal/protocol/recorder"
@@ -128,12 +129,16 @@ func (b *Backup) noteFate(ensemble int, e table.Entry) {
 // settled returns an entry as it is to be restored, or false if it is not.
 func (b *Backup) settled(e table.Entry) (_ table.Entry, restored bool) {
 	var reply []uint64
+	_, isDraft := e.MarkedReply()
 	e, restored = e.Settled(func(part []byte) bool {
 		noted, found := b.committed.Load(string(part))
 		reply, _ = noted.([]uint64)
 		return found
 	})
-	return participant.CompleteReply(e, reply), restored
+	if isDraft && restored { // A backup's durations are counted from zero.
+		e = participant.CompleteReply(e, reply, func(keep int64) table.Timer { return table.Duration(elapsed.Time(keep)) })
+	}
+	return e, restored
 }
 
 func scan(ctx context.Context, dir string, want File, check func(int, blockSum) error, visit func(table.Entry)) error {

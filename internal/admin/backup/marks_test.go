@@ -104,6 +104,9 @@ func TestAReplyThatIsStillMarkedIsRestoredWithItsVersions(t *testing.T) {
 		for _, e := range restored(t, tables, new(Settings)) {
 			tx.Restore(e)
 		}
+		if e, _ := tx.Get(request); (time.Duration(tx.Left(e.Expiry))*time.Microsecond - saving.Keep).Abs() > time.Minute {
+			t.Errorf("the reply is kept for %d microseconds", tx.Left(e.Expiry))
+		}
 		if got := participant.Open(tx, request, &basket.Opening{Saving: saving}); got.Standing != basket.Superseded || !slices.Equal(got.Result.Versions, []uint64{7, 8}) {
 			t.Errorf("a resend is told %+v", got)
 		}

@@ -34,12 +34,16 @@ func (c *Coordinator) readPositions() {
 		case c.late != nil:
 			// It holds none of that part's keys, and so cannot be taken to have happened before its decision.
 			c.pools.notePositions(mostPositions)
+			c.pools.noteRestarts(+1)
 			c.beginAgain()
 			return
 		default:
 			c.awaited++
 			c.sendPart(Step{Command: PositionCommand, part: from}, nil)
 		}
+	}
+	if c.late != nil {
+		c.pools.noteRestarts(-1)
 	}
 	if c.awaited > 0 {
 		c.pools.notePositions(+1)

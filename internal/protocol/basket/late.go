@@ -65,7 +65,7 @@ func (c *Coordinator) chooseLate() {
 	}
 	// Where subscribers need positions, a late part is kept for those who would leave a scarce pool undecided.
 	const changesAmounts = 1<<Take | 1<<Delete | 1<<Resize
-	if c.pools = r.Plenty.poolsOf(late.Slot); c.pools.needPositions() && (c.pools.ample.Load() || late.verbs&changesAmounts == 0) {
+	if c.pools = r.Plenty.poolsOf(late.Slot); c.pools.needPositions() && (c.pools.ample.Load() || late.verbs&changesAmounts == 0) || c.pools.mostRestart() {
 		return
 	}
 	late.late, c.late, c.host.Home, c.away = true, late.clauses, late.Slot, late.Slot != c.decision.Home

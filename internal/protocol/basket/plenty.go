@@ -23,13 +23,15 @@ type slotOfPools struct {
 	number atomic.Int32
 	// positions rises with each of its requests that needs any and falls with each other, between zero and mostPositions.
 	positions atomic.Int32
+	// restarts rises with each late request that has had to begin again for positions. It falls with each that has not, and slowly by itself.
+	restarts atomic.Int32
 	// ample is set if the last take has left plenty.
 	ample atomic.Bool
 }
 
 const mostPositions = 32
 
-// poolsOf returns nil for a slot that has none. It and the next three may be called on nil.
+// poolsOf returns nil for a slot that has none. It and the next five may be called on nil.
 func (p *Plenty) poolsOf(slot int) *slotOfPools {
 	if p == nil || p.slots[slot%len(p.slots)].number.Load() != int32(slot+1) {
 		return nil
@@ -44,6 +46,19 @@ func (p *Plenty) noteSlot(slot int) {
 }
 
 func (s *slotOfPools) needPositions() bool { return s != nil && s.positions.Load() > mostPositions/2 }
+
+// mostRestart reports whether a late part would probably be in vain. It says no now and then, to find out.
+func (s *slotOfPools) mostRestart() bool {
+	return s != nil && s.restarts.Load() > restartWeight*mostPositions/4 && s.restarts.Add(-1) >= 0
+}
+
+const restartWeight = 8
+
+func (s *slotOfPools) noteRestarts(more int32) {
+	if s != nil {
+		s.restarts.Store(min(max(s.restarts.Load()+more*restartWeight, 0), restartWeight*mostPositions/2))
+	}
+}
 
 func (s *slotOfPools) notePositions(more int32) {
 	if s != nil {

@@ -87,7 +87,7 @@ func (b budgeting) admit(tx *kv.Txn) kv.Outcome {
 		}
 		if _, lengthens := b.lengthened(change); !lengthens && change.Kind == table.Saved {
 			saved.Bytes += change.Charge()
-			saved.Lasts = max(saved.Lasts, time.Duration(tx.Left(change.Expiry))*time.Microsecond)
+			saved.Lasts = max(saved.Lasts, tx.ReplyLasts(change))
 		}
 	}
 	purpose := room.Replies

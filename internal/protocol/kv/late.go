@@ -1,9 +1,14 @@
 package kv
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/brightgate/tutti/internal/base/mono"
+	"github.com/brightgate/tutti/internal/protocol/basket"
 	"github.com/brightgate/tutti/internal/protocol/compat"
 	"github.com/brightgate/tutti/internal/protocol/room"
+	"github.com/brightgate/tutti/internal/protocol/table"
 )
 
 // This file has what the tickets do for a request with a late part (basket/late.go).
@@ -38,6 +43,18 @@ func (tx *Txn) PassLock(a Attempt, key []byte) bool {
 		tx.passes = t
 	}
 	return tx.passes != nil
+}
+
+// Draft is Keep for a reply that is to be marked, and kept only from when it is settled. Its timer must not end under the mark,
+// so it is a day longer.
+func (r Replies) Draft(request []byte, of table.Fingerprint, reply []byte, keep time.Duration) {
+	r.Keep(request, of, reply, keep+basket.MaxKeep)
+	r.draftKeep = keep
+}
+
+// ReplyLasts returns for how long a reply that the transaction saves or drafts will take room.
+func (tx *Txn) ReplyLasts(reply *table.Entry) time.Duration {
+	return cmp.Or(tx.draftKeep, time.Duration(tx.Left(reply.Expiry))*time.Microsecond)
 }
 
 // DropTicket has the transaction drop the attempt's, if it has one here.

@@ -149,6 +149,8 @@ type findings struct {
 	// applied is for Raw.Applied, and request for Raw.NamedRequest.
 	applied []AppliedPart
 	request []byte
+	// draftKeep is for ReplyLasts.
+	draftKeep time.Duration
 	// These are for ClosedBy and SetsClosures.
 	closedBy     *Job
 	setsClosures bool
@@ -428,7 +430,7 @@ type Audience interface {
 	// InDoubt is true if any of them waits for the fate of a part or of a ticket, and may be otherwise too.
 	InDoubt() bool
 	// IsChained is true if parts without a position have kept one of their messages from ending for long.
-	IsChained() bool
+	IsChained(now table.Times) bool
 	// Settles is told the fate of a part, which the changes do not show if its keys have ended, and its position or zero.
 	// The write may yet be dropped.
 	Settles(part []byte, committed bool, position table.Seq)

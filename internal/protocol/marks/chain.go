@@ -1,6 +1,9 @@
 package marks
 
-import "github.com/brightgate/tutti/internal/protocol/table"
+import (
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
+	"github.com/brightgate/tutti/internal/protocol/table"
+)
 
 // A part that is applied without a position joins all the writes since its prepare into one message. That must then wait for the
 // parts that are still open, and those may be applied without one too. A chain follows such a message, in links that each last as long as a part.
@@ -9,16 +12,20 @@ type chain struct {
 	links int
 	// The present link ends with the parts that began up to linked.
 	joined, linked table.Seq
+	// since is when the message's first write was made.
+	since elapsed.Time
 }
 
-// mostLinks is how long a chain may get before new parts need positions. It then ends within two more.
-const mostLinks = 3
+// New parts need positions once a chain has mostLinks, or a message has waited for longestChain. It then ends within two more links.
+const mostLinks, longestChain = 3, elapsed.Time(300_000)
 
 // noteSettled is given a part that is no longer open.
 func (ds *OpenParts) noteSettled(d *followedPart) {
 	c := &ds.chain
 	if d.Applied && d.Position == 0 {
-		c.joined = ds.seq
+		if c.joined = ds.seq; c.links == 0 || d.beganAt < c.since {
+			c.since = d.beganAt
+		}
 	} else if c.links == 0 {
 		return
 	}
@@ -34,4 +41,11 @@ func (ds *OpenParts) noteSettled(d *followedPart) {
 }
 
 // IsChained reports whether messages might never end if one more part had no position. The spans of refusals could bridge any gap.
-func (ds *OpenParts) IsChained() bool { return ds.chain.links >= mostLinks || len(ds.locks) > 0 }
+func (ds *OpenParts) IsChained(now elapsed.Time) bool {
+	for _, open := range ds.parts {
+		if now-open.beganAt > longestChain {
+			return true
+		}
+	}
+	return ds.chain.links >= mostLinks || ds.chain.links > 0 && now-ds.chain.since > longestChain || len(ds.locks) > 0
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/brightgate/tutti/internal/protocol/elapsed"
 	"github.com/brightgate/tutti/internal/protocol/kv"
 	"github.com/brightgate/tutti/internal/protocol/table"
 )
@@ -74,6 +75,8 @@ type Hidden struct {
 
 // OpenParts follows those of one table that concern its subscribers, from write to write. The zero OpenParts has none.
 type OpenParts struct {
+	// Now is the time of the write that is to be followed.
+	Now   elapsed.Time
 	parts map[string]*followedPart // by the name of the entry
 	// locks has those of tickets, by the request's key.
 	locks map[string]*OpenPart
@@ -93,7 +96,8 @@ type OpenParts struct {
 type followedPart struct {
 	OpenPart
 	Hindsight
-	began table.Seq
+	began   table.Seq
+	beganAt elapsed.Time
 }
 
 // Adopt is for a new subscriber, and adds the parts and the locks that were nobody's concern. It is given all that a table has after a write.
@@ -206,7 +210,7 @@ func (ds *OpenParts) addPart(part table.Entry, keys *table.Table, watches func(k
 	if !watched {
 		return nil
 	}
-	d := &followedPart{began: ds.seq}
+	d := &followedPart{began: ds.seq, beganAt: ds.Now}
 	ds.opened++
 	hide := func(e table.Entry) Hidden {
 		_, present := e.Shown()

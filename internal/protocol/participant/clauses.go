@@ -48,15 +48,9 @@ func savedResult(tx *kv.Txn, request []byte, d *basket.Saving) (_ basket.Ruling,
 // saveResult follows a savedResult that has found none.
 func saveResult(tx *kv.Txn, request []byte, d *basket.Saving, result *basket.Result) {
 	if d.Keep > 0 {
-		saveDated(tx, request, d, result, false)
+		var room [128]byte
+		kv.Replies{Txn: tx}.Keep(request, d.Fingerprint, datingOf(tx, d).append(result.Append(room[:0])), d.Keep)
 	}
-}
-
-func saveDated(tx *kv.Txn, request []byte, d *basket.Saving, result *basket.Result, passed bool) {
-	var room [128]byte
-	replies := kv.Replies{Txn: tx}
-	when := dating{uint64(d.NamedLoss), uint64(replies.LastLoss()), passed}
-	replies.Keep(request, d.Fingerprint, when.append(result.Append(room[:0])), d.Keep)
 }
 
 // ownTerms returns what some clauses earn by themselves, of the terms that their request's words show.

@@ -2,6 +2,7 @@ package participant
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/brightgate/tutti/internal/base/codec"
 	"github.com/brightgate/tutti/internal/protocol/basket"
@@ -65,7 +66,10 @@ func draftReply(tx *kv.Txn, p *basket.Ballot) bool {
 	if _, found := savedResult(tx, p.RequestKey, &p.Saving); found || tx.Blocked() {
 		return false
 	}
-	saveDated(tx, p.RequestKey, &p.Saving, &basket.Result{Versions: []uint64{uint64(p.Saving.Keep.Microseconds())}}, true)
+	var room [64]byte
+	draft, when := basket.Result{Versions: []uint64{uint64(p.Saving.Keep.Microseconds())}}, datingOf(tx, &p.Saving)
+	when.passed = true
+	kv.Replies{Txn: tx}.Draft(p.RequestKey, p.Saving.Fingerprint, when.append(draft.Append(room[:0])), p.Saving.Keep)
 	return true
 }
 
@@ -75,24 +79,20 @@ func keepReply(tx *kv.Txn, versions []uint64) {
 	raw := kv.Raw{Txn: tx}
 	for _, change := range tx.Changes() {
 		stored, _ := raw.Basis().Keys.Get(change.Key)
-		if m, found := stored.MarkedReply(); found {
-			_, draft, _ := m.Intent.SavedReply()
-			r := codec.NewReader(draft)
-			reply := CompleteReply(m.Intent, versions)
-			reply.Version, reply.Expiry = cmp.Or(change.Version, tx.Version()), tx.After(int64(basket.ReadResult(&r).Versions[0])).Unreserved()
+		if m, found := stored.MarkedReply(); found && !raw.Ended(m.Intent) {
+			reply := CompleteReply(m.Intent, versions, tx.After)
+			reply.Version = cmp.Or(change.Version, tx.Version())
 			raw.Change(reply)
 		}
 	}
 }
 
-// CompleteReply gives a commit's versions, if it has any, to the intent of one of its marks, if that is a reply.
-func CompleteReply(e table.Entry, versions []uint64) table.Entry {
-	_, reply, isReply := e.SavedReply()
-	if !isReply || len(versions) == 0 {
-		return e
-	}
+// CompleteReply gives a draft its timer, and a commit's versions unless there are none. The timer is made from microseconds.
+func CompleteReply(draft table.Entry, versions []uint64, timer func(int64) table.Timer) table.Entry {
+	_, reply, _ := draft.SavedReply()
 	r := codec.NewReader(reply)
 	result, when := basket.ReadResult(&r), readDating(&r)
-	result.Versions, when.passed = versions, false
-	return withReply(e, reply, &result, when)
+	draft.Expiry = timer(int64(slices.Max(append(result.Versions, 0)))).Unreserved()
+	result.Versions, when.passed = versions, len(versions) == 0
+	return withReply(draft, reply, &result, when)
 }

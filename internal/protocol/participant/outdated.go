@@ -46,6 +46,10 @@ type dating struct {
 	passed bool
 }
 
+func datingOf(tx *kv.Txn, d *basket.Saving) dating {
+	return dating{named: uint64(d.NamedLoss), heard: uint64(kv.Replies{Txn: tx}.LastLoss())}
+}
+
 func readDating(r *codec.Reader) dating { return dating{r.Uint(), r.Uint(), r.Uint() != 0} }
 
 // append leaves out what is usually zero.

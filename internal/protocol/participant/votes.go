@@ -92,7 +92,7 @@ func Prepare(tx *kv.Txn, p basket.Ballot, clauses []basket.Clause) basket.Vote {
 	// Without a position, the writes from here to the apply make one message. Such messages end unless their spans overlap.
 	vote.Watched = vote.Watched && (parts.Basis().Audience.InDoubt() || parts.Basis().InUse < compat.V4)
 	if p.HasLate && vote.Watched { // A position would cost such a request its late part, so spans may overlap for a while.
-		vote.Watched = parts.Basis().Audience.IsChained()
+		vote.Watched = parts.Basis().Audience.IsChained(parts.Basis().Now)
 	}
 	return vote
 }

@@ -149,7 +149,7 @@ func (f *Feed) HearsOfEnd(e table.Entry) bool {
 func (f *Feed) InDoubt() bool { return f.doubts.IsOpen() }
 
 // IsChained implements kv.Audience.
-func (f *Feed) IsChained() bool { return f.doubts.IsChained() }
+func (f *Feed) IsChained(now table.Times) bool { return f.doubts.IsChained(now.Elapsed) }
 
 // Settles implements kv.Audience.
 func (f *Feed) Settles(part []byte, committed bool, position table.Seq) {
@@ -286,6 +286,7 @@ func (f *Feed) After(w *Write, horizon *table.Horizon, now mono.Time) {
 		r.ending = w.Keys.Ending(w.Horizon, horizon)
 	}
 	if f.hasWatched {
+		f.doubts.Now = w.Now.Elapsed
 		r.doubts = f.doubts.Follow(w.Seq, w.Changes, w.Keys, horizon, f.Watches)
 		dateAll(r.doubts, w.Now)
 		r.changes = f.sums.appendNews(r.changes, w.Seq, w.Keys, horizon)

@@ -6,8 +6,8 @@ const (
 	// driftDivisor lets a node's clock run a tenth slower than the client's, as leases do. Quartz
 	// is far better than that, but a time daemon that is correcting a clock may slew it by 8%.
 	driftDivisor = 10
-	// clockRefresh is how often a question for the clock travels along with writes.
-	clockRefresh = 100 * time.Millisecond
+	// clockRefresh is how often a question for the clock travels along with writes. Each costs the node a packet.
+	clockRefresh, overloadedClockRefresh = 100 * time.Millisecond, time.Second
 )
 
 // nodeClock is a lower bound on a node's monotonic clock. A reading was taken before it arrived, so the network can only weaken the bound.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/brightgate/tutti/internal/base/slot"
 	"github.com/brightgate/tutti/internal/protocol/basket"
+	"github.com/brightgate/tutti/internal/protocol/mux"
 )
 
 // heldHolds has new holds keep the gaps that overloaded nodes ask for (fair.Valve). A hold is any write across slots that does not pay or release.
@@ -27,6 +28,8 @@ type holdState struct {
 	// slots is nil until it first meets a gap. Charged is set once it has counted against one.
 	slots   []int
 	charged bool
+	// partsEach is what each of those counts for.
+	partsEach int
 	// prepared is set once it has marked keys, and decided once it has sent a decision, unless it has begun again since.
 	prepared, decided bool
 }
@@ -114,7 +117,12 @@ func (h *heldHolds) concerns(d *conductor, now instant) bool {
 		return false
 	}
 	if d.slots == nil {
+		bytes := 0
+		for i := range r.Clauses {
+			bytes += len(r.Clauses[i].Key) + len(r.Clauses[i].Value)
+		}
 		d.slots = slotsOf(r)
+		d.partsEach = mux.Parts(bytes / len(d.slots))
 	}
 	for in := range d.client.intakes(d.slots) {
 		if in.gapAt(now) != 0 {
@@ -160,7 +168,7 @@ func (d *conductor) charge(now instant) bool {
 		}
 	}
 	for in := range d.client.intakes(d.slots) {
-		in.owed++
+		in.owed += float64(d.partsEach)
 	}
 	d.charged = true
 	return true
@@ -170,7 +178,7 @@ func (h *heldHolds) lineUp(d *conductor, now instant) {
 	h.waiting = append(h.waiting, d)
 	for in := range d.client.intakes(d.slots) {
 		if in.isShut(now) {
-			in.line++
+			in.line += d.partsEach
 		}
 	}
 }
@@ -266,7 +274,7 @@ func (h *heldHolds) follow(d *conductor, steps []basket.Step, ends bool, now ins
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		for in := range d.client.intakes(d.slots[1:]) {
-			in.owed--
+			in.owed -= float64(d.partsEach)
 		}
 	}
 }

@@ -234,3 +234,18 @@ func TestNoPaymentIsRefusedWhileItHasTime(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeValuesCountForManyParts(t *testing.T) {
+	inCluster(t, func(t *testing.T, f *fakeCluster) {
+		c, value := f.dial(Options{}), string(make([]byte, 50<<10))
+		f.obliging(nil)
+		f.askForGap(c, ms)
+		o := offerEvery(t, c, 100, 10*ms, func(c *Client) error {
+			_, err := c.Do(c.life, "MSET", "a", value, "b", value)
+			return err
+		})
+		if won := o.won.Load(); won < 10 || won > 25 {
+			t.Errorf("%d were written, at ten a second", won)
+		}
+	})
+}

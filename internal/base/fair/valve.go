@@ -15,6 +15,9 @@ import (
 //
 // Its loads and rates are for each second, and its times are on any one clock. The zero Valve is open.
 type Valve struct {
+	// Least, unless nil, returns what distance and the disks make a commit take at best. It must take no lock.
+	Least func() time.Duration
+
 	// gaps is nil while it is open.
 	gaps atomic.Pointer[gaps]
 	// plain counts the writes that are not steps, since the last reading.
@@ -24,19 +27,20 @@ type Valve struct {
 	// underWay counts the steps that have begun. They have been many, with few commits, since stalledAt, unless that is zero.
 	underWay  int
 	stalledAt time.Duration
+	// crowding is the share of about the last crowdingSteps that were crowded.
+	crowding float64
 	commits
 	sellers             map[string]*seller
 	stepLoad, plainLoad float64
 	throttle            throttle
 }
 
-// commits is those of steps since the last reading.
+// commits is those of steps since the last reading, in which so many have begun.
 type commits struct {
-	since time.Duration
-	count int
+	since        time.Duration
+	count, begun int
 	// logs sums the logarithms of their times, so that a straggler counts for little.
-	logs     float64
-	quickest time.Duration
+	logs float64
 	// queued is set if many have been under way at once.
 	queued bool
 }
@@ -45,7 +49,7 @@ const (
 	// A reading takes shortestReading and fewestSteps, or else longestReading.
 	shortestReading, longestReading, fewestSteps = 40 * time.Millisecond, 250 * time.Millisecond, 8
 	// With under manySteps at once, a delay is not of their own making.
-	manySteps = 24
+	manySteps, crowdingSteps = 24, 256
 	// loadMemory and shareMemory are how long a write counts for its user's load, and for its connection's share of that.
 	loadMemory, shareMemory = 100 * time.Millisecond, time.Second
 	// writesPerPart is what one usually takes.
@@ -88,8 +92,8 @@ func (v *Valve) Wrote(t *Tap, weight int) {
 	}
 }
 
-// Begin is for a step that writes. End must follow.
-func (v *Valve) Begin(t *Tap, now time.Duration) {
+// Begin is for a step that writes. End must follow. Crowded is set if its connection has just had to wait for the processors.
+func (v *Valve) Begin(t *Tap, now time.Duration, crowded bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	s := v.sellers[t.User]
@@ -100,7 +104,10 @@ func (v *Valve) Begin(t *Tap, now time.Duration) {
 		v.sellers[t.User] = s
 	}
 	t.recent, t.asOf = t.recent*fade(now-t.asOf, shareMemory)+1, now
-	s.recent++
+	if v.crowding *= 1 - 1.0/crowdingSteps; crowded {
+		v.crowding += 1.0 / crowdingSteps
+	}
+	s.recent, v.begun = s.recent+1, v.begun+1
 	s.shares += min(t.recent/s.recent, 1)
 	if v.underWay++; v.underWay >= manySteps {
 		v.queued, v.stalledAt = true, cmp.Or(v.stalledAt, now)
@@ -108,8 +115,8 @@ func (v *Valve) Begin(t *Tap, now time.Duration) {
 	v.review(now)
 }
 
-// End is told how long the step took from its arrival to its commit, or zero if it has not committed. One that tidies only follows another.
-func (v *Valve) End(t *Tap, now, took time.Duration, tidies bool) {
+// End is told how long the step took from its arrival to its commit, or zero if it has not committed. It counts for so many parts.
+func (v *Valve) End(t *Tap, now, took time.Duration, parts int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.underWay--; v.underWay < manySteps || took > 0 && took < v.throttle.target() {
@@ -118,10 +125,10 @@ func (v *Valve) End(t *Tap, now, took time.Duration, tidies bool) {
 	if took <= 0 {
 		return
 	}
-	if s := v.sellers[t.User]; s != nil && !tidies {
-		s.parts++
+	if s := v.sellers[t.User]; s != nil {
+		s.parts += parts
 	}
-	v.count, v.logs, v.quickest = v.count+1, v.logs+math.Log(float64(took)), min(cmp.Or(v.quickest, took), took)
+	v.count, v.logs = v.count+1, v.logs+math.Log(float64(took))
 	v.review(now)
 }
 
@@ -144,24 +151,28 @@ func fade(passed, memory time.Duration) float64 { return math.Exp(-ratio(max(pas
 
 // review takes a reading, if one is due.
 func (v *Valve) review(now time.Duration) {
-	r := reading{now: now, passed: now - v.since, quickest: v.quickest, queued: v.queued}
+	r := reading{now: now, passed: now - v.since, begun: v.begun, starved: v.crowding > 0.1, queued: v.queued}
+	working := r.passed
 	switch {
 	case r.passed < shortestReading:
 		return
 	case v.count >= fewestSteps, v.count > 0 && v.stalledAt == 0 && r.passed >= longestReading:
 		r.delay, v.stalledAt = time.Duration(math.Exp(v.logs/float64(v.count))), 0
 	case v.stalledAt != 0 && now-v.stalledAt > v.throttle.target():
-		r.delay, r.passed = now-v.stalledAt, 0 // A stall says nothing of how much the node can do.
+		r.delay, working = now-v.stalledAt, 0 // A stall says nothing of how much the node can do.
 	case v.count+v.underWay == 0 && r.passed < longestReading:
 		v.publish(now, v.throttle.rate) // Whatever queue the last reading found has gone.
 		return
 	case v.stalledAt != 0 || r.passed < longestReading:
 		return
 	}
-	v.weigh(r.passed)
+	v.weigh(working)
 	largest, _ := v.largest()
 	v.commits = commits{since: now, queued: v.underWay >= manySteps}
 	r.served, r.clients, r.steps = largest.load/2, largest.clients(), v.stepLoad
+	if v.Least != nil {
+		r.least = v.Least()
+	}
 	v.publish(now, v.throttle.steer(r))
 }
 
@@ -184,15 +195,19 @@ func (v *Valve) publish(now time.Duration, rate float64) {
 	v.gaps.Store(g)
 }
 
+// smoothed returns a load after some more has been counted.
+// Slow disks commit in bursts, which must not pass for changes of the load.
+func (v *Valve) smoothed(load float64, count int, passed time.Duration) float64 {
+	kept := fade(passed, max(loadMemory, 2*v.throttle.rise.worst, 2*v.throttle.calm))
+	return load*kept + float64(count)/max(passed, 1).Seconds()*(1-kept)
+}
+
 // weigh brings the loads up to date.
 func (v *Valve) weigh(passed time.Duration) {
-	kept, left := fade(passed, loadMemory), fade(passed, shareMemory)
-	smooth := func(load float64, count int) float64 {
-		return load*kept + float64(count)/max(passed, 1).Seconds()*(1-kept)
-	}
-	v.stepLoad, v.plainLoad = smooth(v.stepLoad, v.count), smooth(v.plainLoad, int(v.plain.Swap(0)))
+	left := fade(passed, shareMemory)
+	v.stepLoad, v.plainLoad = v.smoothed(v.stepLoad, v.count, passed), v.smoothed(v.plainLoad, int(v.plain.Swap(0)), passed)
 	for user, s := range v.sellers {
-		if *s = (seller{0, smooth(s.load, s.parts), s.recent * left, s.shares * left}); s.recent < 0.5 {
+		if *s = (seller{0, v.smoothed(s.load, s.parts, passed), s.recent * left, s.shares * left}); s.recent < 0.5 {
 			delete(v.sellers, user)
 		}
 	}

@@ -1,6 +1,8 @@
 package fair
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +17,9 @@ type shopFloor struct {
 	capacity float64
 	commit   time.Duration
 	credit   float64
+	// Every 70 ms it draws an extra time for commits, of up to jitter.
+	jitter, extra time.Duration
+	random        *rand.Rand
 	// think is how long fans take to pay.
 	think time.Duration
 
@@ -46,7 +51,7 @@ type floorWrite struct {
 const milli = time.Millisecond
 
 func newFloor(writesPerSecond float64, commit time.Duration) *shopFloor {
-	return &shopFloor{now: time.Hour, capacity: writesPerSecond / 1000, commit: commit, think: 500 * milli}
+	return &shopFloor{now: time.Hour, capacity: writesPerSecond / 1000, commit: commit, think: 500 * milli, random: rand.New(rand.NewPCG(1, uint64(commit)))}
 }
 
 func (f *shopFloor) add(user string, clients int, perSecond float64) (added []*floorClient) {
@@ -58,7 +63,7 @@ func (f *shopFloor) add(user string, clients int, perSecond float64) (added []*f
 }
 
 func (f *shopFloor) write(c *floorClient, number int) {
-	f.Begin(&c.Tap, f.now)
+	f.Begin(&c.Tap, f.now, false)
 	f.queue = append(f.queue, floorWrite{c, number, f.now, 0})
 }
 
@@ -75,6 +80,9 @@ func (f *shopFloor) pass(lasting time.Duration) {
 		c.won, c.refused, c.longestWait = 0, 0, 0
 	}
 	for end := f.now + lasting; f.now < end; f.now += milli {
+		if f.now%(70*milli) == 0 {
+			f.extra = times(f.random.Float64()*f.random.Float64(), f.jitter)
+		}
 		for _, c := range f.clients {
 			f.beginHolds(c)
 		}
@@ -82,13 +90,13 @@ func (f *shopFloor) pass(lasting time.Duration) {
 			f.write(f.payments[0].floorClient, 3)
 		}
 		for f.credit = min(f.credit, 1) + f.capacity; len(f.queue) > 0 && f.credit >= 1; f.credit, f.queue = f.credit-1, f.queue[1:] {
-			f.queue[0].due = f.now + f.commit
+			f.queue[0].due = f.now + f.commit + f.extra
 			f.committing = append(f.committing, f.queue[0])
 		}
 		for ; len(f.committing) > 0 && f.committing[0].due <= f.now; f.committing = f.committing[1:] {
 			w := f.committing[0]
 			f.worst = max(f.worst, f.now-w.began)
-			f.End(&w.Tap, f.now, f.now-w.began, w.number%2 == 0)
+			f.End(&w.Tap, f.now, f.now-w.began, w.number%2)
 			if f.hear(w.floorClient); w.number == 2 {
 				w.won++
 				f.payments = append(f.payments, floorWrite{floorClient: w.floorClient, due: f.now + f.think})
@@ -158,12 +166,14 @@ func TestAValveRefusesNoHoldOfAnOrdinarySale(t *testing.T) {
 		f.capacity = capacity
 	}
 	for name, event := range map[string]func(*shopFloor){
-		"it opens hard":            func(*shopFloor) {},
-		"it opens far away":        func(f *shopFloor) { f.commit = 60 * milli },
-		"a sync is slow":           func(f *shopFloor) { f.pass(3 * time.Second); stall(f, 100*milli) },
-		"a leader is replaced":     func(f *shopFloor) { f.pass(3 * time.Second); stall(f, 300*milli) },
-		"the first sync is slow":   func(f *shopFloor) { stall(f, 200*milli) },
-		"the nearest zone is lost": func(f *shopFloor) { f.pass(3 * time.Second); f.commit = 60 * milli },
+		"it opens hard":             func(*shopFloor) {},
+		"it opens far away":         func(f *shopFloor) { f.commit = 60 * milli },
+		"a sync is slow":            func(f *shopFloor) { f.pass(3 * time.Second); stall(f, 100*milli) },
+		"a leader is replaced":      func(f *shopFloor) { f.pass(3 * time.Second); stall(f, 300*milli) },
+		"the first sync is slow":    func(f *shopFloor) { stall(f, 200*milli) },
+		"the nearest zone is lost":  func(f *shopFloor) { f.pass(3 * time.Second); f.commit = 60 * milli },
+		"commits become far slower": func(f *shopFloor) { f.pass(3 * time.Second); f.commit = 200 * milli },
+		"it opens very far away":    func(f *shopFloor) { f.commit, f.Least = 200*milli, func() time.Duration { return 190 * milli } },
 		"a crowd comes at once": func(f *shopFloor) {
 			f.pass(3 * time.Second)
 			for _, c := range f.clients {
@@ -199,6 +209,58 @@ func TestAValveSlowsNoSellerForAnothersFlood(t *testing.T) {
 		f.pass(10 * time.Second)
 		if _, refused, wait := sumUp(modest); refused > 0 || wait > 100*milli {
 			t.Errorf("the flood ignores its gap: %t; %d are refused, and others wait for %v", ignoresGap, refused, wait)
+		}
+	}
+}
+
+// No more holds come than before.
+func TestAValveShutsWhenANodeCanDoLess(t *testing.T) {
+	for _, left := range []float64{0.95, 0.7, 0.4} {
+		f := newFloor(8000, 3*milli)
+		f.add("", 20, 1000)
+		f.pass(3 * time.Second)
+		f.capacity = 4 * left
+		f.pass(4 * time.Second)
+		if f.pass(6 * time.Second); f.worst > 200*milli {
+			t.Errorf("with %v of what it needs, a write takes %v", left, f.worst)
+		}
+	}
+}
+
+// The node could do twenty times as much, and knows nothing of why its commits are slow.
+func TestAValveDoesNotStayShutOnAnIdleNode(t *testing.T) {
+	for _, commit := range []time.Duration{10, 25, 40, 55, 70, 100, 140, 200} {
+		for _, jitter := range []time.Duration{5 * milli, commit * milli} {
+			for _, perSecond := range []float64{150, 1500} {
+				for _, before := range []string{"a light sale", "quick commits", "an overload", "nothing"} {
+					t.Run(fmt.Sprintf("%v and %v, %v a second, after %s", commit*milli, jitter, perSecond, before), func(t *testing.T) {
+						f := newFloor(80*perSecond, 3*milli)
+						sale := f.add("", 4, perSecond)
+						switch before {
+						case "a light sale":
+							f.clients, f.commit = nil, commit*milli
+							f.add("", 1, 20)
+							f.pass(5 * time.Second)
+						case "quick commits":
+							f.pass(3 * time.Second)
+						case "an overload":
+							f.capacity /= 40
+							f.pass(4 * time.Second)
+							f.capacity *= 40
+						}
+						f.clients, f.commit, f.jitter = sale, commit*milli, jitter
+						f.pass(5 * time.Second)
+						// It must find out by trying if it has had no calm, or if commits become both very slow and erratic at once.
+						if _, refused, _ := sumUp(sale); refused > 0 && (before == "a light sale" || before == "quick commits" && f.commit+jitter < 250*milli) {
+							t.Errorf("%d are refused at first", refused)
+						}
+						f.pass(8 * time.Second)
+						if _, refused, wait := sumUp(sale); refused > 0 || wait > 100*milli {
+							t.Errorf("%d are refused, and others wait for %v", refused, wait)
+						}
+					})
+				}
+			}
 		}
 	}
 }

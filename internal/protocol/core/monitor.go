@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/brightgate/tutti/internal/base/codec"
@@ -36,6 +37,8 @@ type monitor struct {
 	standing health.Standing
 
 	stuck []*hosted
+	// leastCommit is a time.Duration.
+	leastCommit atomic.Int64
 
 	// why is the last cause for which the node was set aside, and ailing is set while that is known to last.
 	why    string
@@ -103,6 +106,7 @@ func (m *monitor) endRound() {
 	m.judge.ForgetLag(func(id quorum.NodeID) bool { return c.env.Leases.Strained() || c.steward.repairing.Has(id) })
 	overran := m.judge.RoundOverran(now)
 	m.judge.EndRound(now, syncing, work)
+	m.leastCommit.Store(int64(m.judge.LeastCommit()))
 	c.env.Pace.EndRound(overran || m.judge.Congested())
 	if m.judge.Congested() {
 		c.env.NoteCongestion()
@@ -305,3 +309,6 @@ func (c *Core) nameOf(id quorum.NodeID) string {
 
 // Queueing is health.Judge.Queueing.
 func (c *Core) Queueing() time.Duration { return c.monitor.judge.Queueing() }
+
+// LeastCommit is health.Judge.LeastCommit. Any goroutine may call it.
+func (c *Core) LeastCommit() time.Duration { return time.Duration(c.monitor.leastCommit.Load()) }

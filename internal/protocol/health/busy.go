@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -103,9 +104,12 @@ func (j *Judge) Trial(now mono.Time, pad func(to quorum.NodeID, bytes int)) {
 	}
 }
 
-// note takes in the round trip of a ping, less the distance.
-func (t *trial) note(n *neighbour, s Stamp, trip time.Duration) {
+// note takes in the round trip of a ping, and what of that was not distance. An idle connection's window must double
+// until the padding fits, which takes round trips however good the link is.
+func (t *trial) note(n *neighbour, s Stamp, trip, late time.Duration) {
+	const firstWindow = 14 << 10
 	if s.Echo == t.at && slices.Contains(t.padded, n) {
-		t.answers, t.took = t.answers+1, max(t.took, trip, time.Microsecond)
+		doublings := time.Duration(bits.Len(uint(t.bytesEach / firstWindow)))
+		t.answers, t.took = t.answers+1, max(t.took, late-doublings*(trip-late), time.Microsecond)
 	}
 }

@@ -8,6 +8,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -69,7 +70,7 @@ type Judge struct {
 	distances  map[string]*distance
 
 	lagNorm, floorNorm, lossNorm, spikeNorm norm
-	queueing                                time.Duration
+	queueing, quickestSync                  time.Duration
 	congested                               bool
 	link                                    ownLink
 
@@ -179,7 +180,7 @@ func (j *Judge) ReceivePing(now mono.Time, from quorum.NodeID, s Stamp) time.Dur
 		if s.Echo != 0 {
 			n.pingedAt = now
 		}
-		j.link.note(n, s, j.time(now, n, &n.data, s, gap))
+		j.link.note(n, s, s.trip(now, gap), j.time(now, n, &n.data, s, gap))
 	}
 	return s.trip(now, gap)
 }
@@ -225,6 +226,16 @@ const (
 // Synced takes in how long a sync of this node's disk took.
 func (j *Judge) Synced(took time.Duration) { j.syncs.add(took) }
 
+// LeastCommit returns about how long a write takes with no queue: the way to a typical neighbour and back, and a sync at its quickest.
+func (j *Judge) LeastCommit() time.Duration {
+	return j.quickestSync + time.Duration(median(j.neighbours, func(n *neighbour) float64 {
+		if d := j.distances[j.fleet.ZoneOf(n.id)]; d != nil {
+			return float64(d.now)
+		}
+		return 0
+	}))
+}
+
 // SetHeat sets that figure, from the next round on.
 func (j *Judge) SetHeat(heat uint64) { j.own.Heat = heat }
 
@@ -254,6 +265,9 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, work uint64) {
 	if syncing > 0 {
 		// Until it ends, it is no sign that the disk has become quicker.
 		syncing = max(syncing, j.own.SyncTime)
+	}
+	if j.syncs.count > 0 {
+		j.quickestSync = min(cmp.Or(j.quickestSync, j.syncs.least), j.syncs.least)
 	}
 	j.own.SyncTime = j.syncs.takeOr(syncing)
 	j.own.Load = uint64(float64(work-j.work) / now.Sub(j.roundBegan).Seconds())

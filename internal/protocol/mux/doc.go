@@ -13,6 +13,9 @@ const OldestProtocol, NewestProtocol = 1, 2
 // GapProtocol is the first whose replies may have a Gap.
 const GapProtocol = 2
 
+// Parts returns for how many a write of some size counts against a Gap.
+func Parts(bytes int) int { return 1 + bytes>>10 }
+
 // MaxRequest bounds the body of a request, and MaxReply that of a reply.
 const MaxRequest, MaxReply = table.MaxWriteBytes + 1<<20 - 1<<10, 1 << 30
 

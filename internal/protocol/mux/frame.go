@@ -101,7 +101,7 @@ func (s Status) MayResend(write bool) bool { return s >= Moved || s == Unknown &
 type Reply struct {
 	ID     ID
 	Status Status
-	// Crowded is only for protocol 1. It is set if the connection's requests have lately had to wait for the node's processors.
+	// Crowded is set if the connection's requests have lately had to wait for the node's processors. Only senders of protocol 1 heed it.
 	Crowded bool
 	// Gap, unless zero, is how long the sender should leave between the parts of new holds at this node. It needs protocol 2, where
 	// it follows the status, as four bytes of microseconds.

@@ -225,7 +225,7 @@ func (c *conn) serve() {
 			if c.budget.Member.Due() {
 				c.takeTurn(keepBatch)
 			}
-			if fatal = c.runBatch(); c.frames != nil && !c.takesGaps {
+			if fatal = c.runBatch(); c.frames != nil {
 				c.replies.crowded.Store(c.budget.Ledger.Now()-began > crowdedAfter)
 			}
 			if c.wantsFrames {

@@ -45,7 +45,7 @@ type terms struct {
 	waits bool
 }
 
-// crowdedAfter is how long a batch may take, with its waits for a turn and for locks, before a sender of protocol 1 is told to send less.
+// crowdedAfter is how long a batch may take, with its waits for a turn and for locks, before its connection counts as crowded.
 const crowdedAfter = 10 * time.Millisecond
 
 // mostWaiting keeps the requests that wait for marks from taking all of a connection's backlog.

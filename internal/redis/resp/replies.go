@@ -48,7 +48,7 @@ type replies struct {
 	sendLater task
 	// anyOrder is set if the connection speaks in frames.
 	anyOrder bool
-	// crowded is for mux.Reply.
+	// crowded is for mux.Reply and the valve.
 	crowded atomic.Bool
 	tap     fair.Tap
 	// outlet is the replies that has the socket: this one, or for a worker that of its connection.

@@ -143,6 +143,9 @@ func NewServer(c Config) *Server {
 		s.Sockets = tcp.OpenLocalSockets()
 	}
 	s.resources = budget.NewShared(c.Ledger, int(c.BufferBytes), min(maxTunnels, c.MaxConnections/4), c.Backend)
+	if backend, ok := c.Backend.(Paced); ok {
+		s.valve.Least = backend.LeastCommit
+	}
 	s.lobby = admit.NewLobby(c.Patience)
 	s.turnstiles.Init(c.Ledger)
 	return s

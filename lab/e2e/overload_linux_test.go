@@ -17,6 +17,7 @@ import (
 	"github.com/brightgate/tutti/client"
 	"github.com/brightgate/tutti/internal/demo/devcluster"
 	"github.com/brightgate/tutti/lab/devtest"
+	"github.com/brightgate/tutti/lab/fault"
 	"github.com/brightgate/tutti/lab/workload"
 )
 
@@ -106,7 +107,12 @@ func overloadAHotPool(b *testing.B, dial func(*testing.B, *devcluster.Cluster, i
 	others.report(b, "others-")
 	setAside := 0
 	for _, n := range c.Nodes() {
-		setAside += strings.Count(n.LogTail(1000), "this node is set aside")
+		for line := range strings.Lines(n.LogTail(1000)) {
+			if strings.Contains(line, "this node is set aside") {
+				setAside++
+				b.Logf("%s led the pool at first. %s: %s", hot, n, line)
+			}
+		}
 	}
 	b.ReportMetric(float64(setAside), "set-aside")
 	b.ReportMetric(0, "ns/op")
@@ -269,4 +275,48 @@ func (r rush) report(b *testing.B, prefix string) {
 	b.ReportMetric(unpaid, prefix+"payments-failed")
 	b.ReportMetric(unknown, prefix+"holds-unknown")
 	b.ReportMetric(quantile(took, 0.99), prefix+"won-p99-ms")
+}
+
+// BenchmarkNoOverload sends a sale that five nodes can carry, through a mishap after its first three seconds. No hold should be turned away.
+func BenchmarkNoOverload(b *testing.B) {
+	type mishap struct {
+		name    string
+		lasting time.Duration
+		change  func(*fault.State)
+	}
+	lateBy := func(delay time.Duration) func(*fault.State) {
+		return func(s *fault.State) {
+			for i := range 5 {
+				s.From[fmt.Sprint("n", i)] = fault.Link{Delay: delay}
+			}
+		}
+	}
+	for _, m := range []mishap{
+		{"a-freeze", 2 * time.Second, nil},
+		{"all-disks-stall-for-200ms", 200 * time.Millisecond, func(s *fault.State) { s.Stalled = true }},
+		{"commits-of-60ms", 4 * time.Second, lateBy(30 * time.Millisecond)},
+		{"commits-of-110ms", 4 * time.Second, lateBy(55 * time.Millisecond)},
+		{"syncs-of-100ms", 4 * time.Second, func(s *fault.State) { s.SyncDelay = 100 * time.Millisecond }},
+	} {
+		b.Run(m.name, func(b *testing.B) {
+			var faults [5]fault.Switch
+			c := devtest.Start(b, devcluster.Config{Nodes: len(faults), Ensembles: 256, Attach: func(n *devcluster.Node, cmd *exec.Cmd) error { return faults[n.Index].Attach(cmd) }})
+			time.Sleep(2 * time.Second) // for the leaders to take their places
+			var beside sync.WaitGroup
+			defer beside.Wait()
+			beside.Go(func() {
+				if time.Sleep(3 * time.Second); m.change == nil {
+					c.Nodes()[1].Freeze()
+					defer c.Nodes()[1].Thaw()
+				}
+				for i := 0; i < len(faults) && m.change != nil; i++ {
+					faults[i].Change(m.change)
+					defer faults[i].Change(func(s *fault.State) { *s = fault.State{} })
+				}
+				time.Sleep(m.lasting)
+			})
+			dialSellers(b, c, 10).offer(b, "fan", 500, 8*time.Second, anyRow).report(b, "")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
 }

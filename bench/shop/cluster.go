@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,7 +31,9 @@ type cluster struct {
 	// relay is the path of relay.js.
 	relay string
 	cores map[string]bool
-	stop  func()
+	// metrics has the page of each node that startCluster has started.
+	metrics []string
+	stop    func()
 }
 
 func newCluster(o *options) *cluster {
@@ -76,6 +80,9 @@ func startCluster(ctx context.Context, o *options) (*cluster, error) {
 		return nil, err
 	}
 	c := newCluster(o)
+	for i := range o.nodes {
+		c.metrics = append(c.metrics, fmt.Sprintf("http://127.0.0.1:%d/metrics", o.port+3*i+3))
+	}
 	args := []string{"-c", o.serverCores.String(), o.tutti, "dev", "--nodes", strconv.Itoa(o.nodes), "--dir", filepath.Join(dir, "data"),
 		"--port", strconv.Itoa(o.port + 1), "--gateway", c.gateway}
 	dev := exec.Command("taskset", append(args, strings.Fields(o.devArgs)...)...)
@@ -114,6 +121,20 @@ func (c *cluster) busy() (total time.Duration) {
 		}
 	}
 	return total
+}
+
+// sent returns the bytes that each node has sent to the others, or zero for one that does not say.
+func (c *cluster) sent() []float64 {
+	sent := make([]float64, len(c.metrics))
+	for i, url := range c.metrics {
+		if page, err := (&http.Client{Timeout: time.Second}).Get(url); err == nil {
+			text, _ := io.ReadAll(page.Body)
+			page.Body.Close()
+			_, rest, _ := strings.Cut(string(text), "\ntutti_transport_sent_bytes_total ")
+			fmt.Sscan(rest, &sent[i])
+		}
+	}
+	return sent
 }
 
 // sleep reports false if ctx has ended first.

@@ -23,7 +23,7 @@ import (
 type options struct {
 	tutti, devArgs, dir, relay string
 	clients, rates, layout     string
-	parts, feed, home          string
+	parts, feed, home, crowd   string
 	gateway, addr, trace       string
 	sellers, listen            string
 	even, sellOut              bool
@@ -56,6 +56,7 @@ func main() {
 	flag.BoolVar(&o.watch, "watch", true, "have a seat map follow the sale")
 	flag.StringVar(&o.feed, "feed", "", "have a feed record the sale's `seats or all` its keys, and one consumer read that")
 	flag.StringVar(&o.home, "home", "own", "give each request key its `own or pool` tag")
+	flag.StringVar(&o.crowd, "crowd", "season", "sell to the fans of a `season or arena`")
 	flag.BoolVar(&o.even, "even", false, "make all shows equally popular, so that no pool is hot")
 	flag.BoolVar(&o.sellOut, "sell-out", true, "have the hottest show sell out at about half time")
 	flag.BoolVar(&o.turnAway, "turn-away", false, "have a fan leave if her hold is not applied, as in an overload, and try every rate")
@@ -81,6 +82,8 @@ func (o *options) run(ctx context.Context) (err error) {
 	switch {
 	case o.home != "own" && o.home != "pool":
 		return errors.New("-home must be own or pool")
+	case crowds[o.crowd] == crowd{}:
+		return errors.New("-crowd must be season or arena")
 	case o.gateway == "" && o.sellers+o.listen+o.addr != "":
 		return errors.New("-sellers, -listen and -addr need -gateway")
 	case o.gateway != "" && o.layout != "":
@@ -145,7 +148,7 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, a
 		return r, err
 	}
 	defer office.Close()
-	terms := Terms{Seed: rand.Uint64(), Rate: rate, Length: o.length, Even: o.even, SellOut: o.sellOut, TurnAway: o.turnAway, AtPool: o.home == "pool"}
+	terms := Terms{Seed: rand.Uint64(), Rate: rate, Length: o.length, Even: o.even, SellOut: o.sellOut, TurnAway: o.turnAway, AtPool: o.home == "pool", Crowd: o.crowd}
 	s := terms.newSale()
 	for show, capacity := range s.capacities {
 		if err := office.Do(ctx, office.B().Arbitrary("POOL.SET", s.pool(show), strconv.Itoa(capacity)).Build()).Error(); err != nil {
@@ -177,7 +180,7 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, a
 		return r, err
 	}
 	seats.takeAges()
-	before := c.busy()
+	before, sentBefore := c.busy(), c.sent()
 	if atOpening != nil {
 		atOpening()
 	}
@@ -191,6 +194,7 @@ func (o *options) sell(ctx context.Context, c *cluster, name string, rate int, a
 		return r, err
 	}
 	r = s.report(o.length, c.busy()-before)
+	r.noteSent(sentBefore, c.sent(), len(s.orders))
 	r.Client, r.Offered, r.MapAgeP99 = name, rate, quantile(seats.takeAges(), 0.99)
 
 	// A request in doubt may still apply for a moment, and its hold must end too.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,14 +15,29 @@ const (
 	fanLimit = 6
 	holdTime = 5 * time.Second
 
-	// So many orders want a seat that a recent one wanted too, and so many come from a fan who has ordered before.
-	contestedShare, returningShare = 0.25, 0.15
-	recentOrders                   = 200
-	// The rest of the winners walk away.
-	payingShare, releasingShare = 0.65, 0.2
-	// The pool of the hottest show has room for so many of its orders, and so sells out at about half time.
-	scarceShare = 0.27
+	// So many orders come from a fan who has ordered before.
+	returningShare = 0.15
+	recentOrders   = 200
 )
+
+// A crowd is how fans behave.
+type crowd struct {
+	// skew is the Zipf exponent of the shows' popularity.
+	skew float64
+	// together has the seats of an order in one row.
+	together bool
+	// So many orders want a seat that a recent one wanted too. Of the winners, so many pay and release, and the rest walk away.
+	contested, paying, releasing float64
+	// The pool of the hottest show has room for so many of its orders.
+	scarce float64
+}
+
+// The season's hottest show has a third of the orders, and sells out at about half time. The arena's has five sixths, and is sold
+// out for most of the sale.
+var crowds = map[string]crowd{
+	"season": {skew: 1.2, contested: 0.25, paying: 0.65, releasing: 0.2, scarce: 0.27},
+	"arena":  {skew: 3, together: true, contested: 0.4, paying: 0.4, releasing: 0.45, scarce: 0.12},
+}
 
 // A fate is what a fan does with an order that has won.
 type fate uint8
@@ -56,7 +72,8 @@ type order struct {
 func newPlan(t Terms) *plan {
 	random := rand.New(rand.NewPCG(t.Seed, 0))
 	p := &plan{name: fmt.Sprintf("s%08x", random.Uint32()), atPool: t.AtPool}
-	popularity := rand.NewZipf(random, 1.2, 1, shows-1)
+	fans := crowds[cmp.Or(t.Crowd, "season")]
+	popularity := rand.NewZipf(random, fans.skew, 1, shows-1)
 	var byShow [shows][]int
 	var given [shows][rowsPerShow]int
 	recent := func(n int) int { return n - 1 - random.IntN(min(n, recentOrders)) }
@@ -66,21 +83,24 @@ func newPlan(t Terms) *plan {
 			show = random.IntN(shows)
 		}
 		o := order{id: fmt.Sprint("o", n), show: show, fan: n, think: 200*time.Millisecond + time.Duration(random.Int64N(int64(time.Second)))}
+		var row int
 		for i := range o.seats {
-			row := random.IntN(rowsPerShow)
+			if i == 0 || !fans.together {
+				row = random.IntN(rowsPerShow)
+			}
 			given[show][row]++
 			o.seats[i] = fmt.Sprintf("%s:seat:{%s.%d.%d}:%d", p.name, p.name, show, row, given[show][row])
 		}
-		if earlier := byShow[show]; len(earlier) > 0 && random.Float64() < contestedShare {
+		if earlier := byShow[show]; len(earlier) > 0 && random.Float64() < fans.contested {
 			o.seats[random.IntN(seatsPerOrder)] = p.orders[earlier[recent(len(earlier))]].seats[random.IntN(seatsPerOrder)]
 		}
 		if n > 0 && random.Float64() < returningShare {
 			o.fan = p.orders[recent(n)].fan
 		}
 		switch chance := random.Float64(); {
-		case chance < payingShare:
+		case chance < fans.paying:
 			o.fate = pays
-		case chance < payingShare+releasingShare:
+		case chance < fans.paying+fans.releasing:
 			o.fate = releases
 		}
 		o.hold.due = due
@@ -90,7 +110,7 @@ func newPlan(t Terms) *plan {
 		p.capacities[show] = len(p.orders)
 	}
 	if t.SellOut {
-		p.capacities[0] = int(scarceShare * float64(len(byShow[0])))
+		p.capacities[0] = int(fans.scarce * float64(len(byShow[0])))
 	}
 	return p
 }

@@ -39,9 +39,12 @@ type report struct {
 	FeedEntries      int     `json:"feed_entries,omitempty"`
 	GeneratorLagP99  float64 `json:"generator_lag_p99"`
 	// MicrosPerRequest is the CPU time of the nodes and the gateway, for each hold, payment and release that was answered.
-	MicrosPerRequest int            `json:"cpu_us_per_request"`
-	Unanswered       int            `json:"unanswered"`
-	Errors           map[string]int `json:"errors,omitempty"`
+	MicrosPerRequest int `json:"cpu_us_per_request"`
+	// These are the bytes that a node has sent to the others, for each order of the whole sale.
+	MostSent   int            `json:"busiest_node_bytes_per_order,omitempty"`
+	AllSent    int            `json:"all_nodes_bytes_per_order,omitempty"`
+	Unanswered int            `json:"unanswered"`
+	Errors     map[string]int `json:"errors,omitempty"`
 }
 
 func quantile(times []time.Duration, q float64) float64 {
@@ -116,9 +119,19 @@ func (s *sale) report(length, cpu time.Duration) report {
 	return r
 }
 
+func (r *report) noteSent(before, after []float64, orders int) {
+	for i := range after {
+		sent := int(after[i]-before[i]) / orders
+		r.MostSent, r.AllSent = max(r.MostSent, sent), r.AllSent+sent
+	}
+}
+
 func (r report) String() string {
 	line := fmt.Sprintf("%s at %d/s: won %d/s, sold %d/s, p50 %.1f p99 %.1f max %.0f ms; sell-out p99 %.1f -> %.1f; pay %.1f; map %.0f; lag %.1f; %d µs",
 		r.Client, r.Offered, r.Won, r.Sold, r.HoldP50, r.HoldP99, r.HoldMax, r.BeforeSellOutP99, r.AfterSellOutP99, r.FollowUpP99, r.MapAgeP99, r.GeneratorLagP99, r.MicrosPerRequest)
+	if r.AllSent > 0 {
+		line += fmt.Sprintf("; %d of %d bytes", r.MostSent, r.AllSent)
+	}
 	if r.TurnedAwayP99 > 0 {
 		line += fmt.Sprintf("; %d/s turned away, p50 %.1f p99 %.0f", r.TurnedAway, r.TurnedAwayP50, r.TurnedAwayP99)
 	}

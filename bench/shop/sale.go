@@ -34,6 +34,8 @@ type Terms struct {
 	Even, SellOut, TurnAway bool
 	// AtPool gives each request key the tag of its show's pool.
 	AtPool bool
+	// Crowd names one of the crowds, and is the season if empty.
+	Crowd string
 }
 
 func (t Terms) newSale() *sale { return &sale{plan: newPlan(t), turnsAway: t.TurnAway} }

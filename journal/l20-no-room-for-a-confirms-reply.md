@@ -26,3 +26,13 @@ A leader goes by the replies on its own node. So a client that keeps all its req
 
 The same test then had five users take a quarter each, which filled the cluster. What a client may owe now shrinks with what all owe, so that together they stop at about half (`sim.TestTheRepliesOfManyClientsLeaveRoomForKeys`).
 It also showed a case that stays open. On ten nodes, with one tag for all request keys, the holds' leaders saw no debt. They went on granting holds, and after 98,754 sales the home refused the confirms.
+
+## With a pool's tag on every request key
+
+A trial of [late parts](the-pool-decides.md) needed such keys, so we looked at that case again for 0.6.0.
+
+**A wrong guess.** We had the home refuse the decision of a new hold while its client is in debt there. A simulator's story passed with and without that, so we dropped it. If holds save their replies under the same tag as the confirms, they are refused as soon as the budget for replies is spent, which is long before any debt. The open case needs holds that save no reply in that cell. Only a debt that the whole cluster hears of would stop those, and that is not built.
+
+**An independent test** gave all request keys the pool's tag, on ten nodes of 16 and 32 MiB. It held until it was refused, and then paid for everything. None of 415,000 payments and releases of orders with a seat was refused. Of 154,174 for orders with only claims, 36,144 were, which was another bug, F241.
+
+The recipes keep their request keys, since late parts came to serve any.

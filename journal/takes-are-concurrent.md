@@ -18,7 +18,7 @@ All were tried on top of a deciding write that takes from the pool. These are th
 | So, but only under 16 | 8.0, 10.9; 7.2, 7.0 | 203, 285; 159, 281 |
 | The order of the third row, and the releases of the second | 8.1, 53.7; 10.3, 21.5 | 1,035, 615; 264, 390 |
 
-The third row is commit TRIAL. A basket waits with its marks until the earlier takes from its pool have sent their decisions, though not for their commits.
+The third row is commit 5daba4c1. A basket waits with its marks until the earlier takes from its pool have sent their decisions, though not for their commits.
 
 **On five real nodes with quick disks, that order cost nothing that we could measure.** These are three runs of each on a quiet machine with 32 cores, from rueidis on one connection, with a sell-out. The host was busy during the first concurrent run.
 

@@ -58,9 +58,12 @@ func prefetchResults(calls []*Call, i int) {
 			prefetch.Next(call.values[:0], usualBytes)
 		} else if call.kind == kindRelay && call.relay.Sender != nil {
 			call.relay.Sender.Prefetch()
-		} else if call.step != nil {
+		} else if call.kind == kindStep && call.step != nil {
 			prefetch.Range(&call.step.conductor, &call.step.Step)
 		}
+	}
+	if calls[i].kind != kindStep {
+		return
 	}
 	for _, call := range upcoming(calls, i, longTurns/2) {
 		if call.step != nil {

@@ -8,6 +8,7 @@ An "independent" check, review or audit was made by a language model that had no
 |---|---|
 | [admitting-holds](admitting-holds.md) | L88, L89 and K23: a node sets the pace of new holds by its own delay |
 | [a-cheaper-seat-map](a-cheaper-seat-map.md) | what a subscriber costs an order, and why a part that is alone needs no position |
+| [a-full-lane](a-full-lane.md) | why an overloaded pool's leaders were set aside in turn, with their links half empty |
 | [packed-writes](packed-writes.md) | how a hot pool's leader sends under half the bytes, without a compressor |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | orders, the full on-sale and the peak of writes, in turn with 0.5.0 |
 | [f35](f35-noack-drops-entries.md), [f36](f36-a-feed-that-is-added-again.md), [f37](f37-numbers-used-again.md), [f38](f38-a-recovery-invents-entries.md), [f39](f39-a-gap-before-pending-entries.md), [f40](f40-a-large-feed-stops-repairs.md) | feeds that dropped, hid, repeated or invented entries, and one that stopped repairs |

@@ -46,3 +46,19 @@ At 7,500 orders a second on 16 cores, the seat map now takes 6% of the CPU: 1.11
 - Eleven of the simulator's stories are about one request's position, and so now run at cluster version 3. The seeded runs reach positions at version 4.
 
 An independent test checked 256,000 messages under faults against its clients' clocks, with 1 to 16 ensembles, and found nothing.
+
+## The rest of an order's CPU
+
+The aim was 1.27 ms for a win, and it was missed. At 7,500 orders a second on 16 cores, before late parts, a request took 1.11 to 1.13 ms against 1.13 to 1.16 at the start of this work. The hold's p99 was 85 to 186 ms against 473 to 1,023, with the gateway's changes too. The profile of that run is flat:
+
+| Share of all CPU | % |
+|---|--:|
+| The gateway | 26 |
+| Followers, with unpacking and prefetching | 14 |
+| Leaders run steps, and write | 16 |
+| Leaders parse, read and reply | 9 |
+| The nodes' scheduler, locks and sockets | 16 |
+| The seat map, on the nodes | 4 |
+| Allocations; ticks; the disk; acknowledgements | 3; 3; 3; 2 |
+
+A few allocations were removed, with no gain that could be measured. All of them together are only 3%. What is left is the number of writes: each part still takes two, on five peers.

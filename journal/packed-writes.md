@@ -25,7 +25,7 @@ Unpacking cannot prefetch, and a cool ensemble's followers then wait for memory.
 
 | Rule | The hot leader's bytes | Cost |
 |---|--:|---|
-| Every write with a record (f9473298) | 39% | p50 of 61 ms (47–85) |
+| Every write with a record (f9473298) | 39%, counting only the packed writes of the next rule | p50 of 61 ms (47–85) |
 | While an earlier write is uncommitted (6f18ee90) | 48 to 51% | p50 of 50 ms (38–69). Near the peak, packing and unpacking took 4% of all CPU. |
 | **While the ensemble makes over 200 writes a second** | 39% | Packing and unpacking took 1.3% of all CPU at 2,000 orders a second, and spare the checks of a whole write. |
 
@@ -39,7 +39,8 @@ These are the bytes of all writes that the hottest pool's ensemble sent to each 
 |---|--:|--:|
 | 0.5.0, MB | 3.92 | 5.21 |
 | Packing alone | 1.52, or 39% | 2.52, or 48% |
+| With [late parts](the-pool-decides.md) too | 0.96, or 24% | 1.31, or 25% |
 
-The disks get the same records as before.
+Packing leaves the disks their records as they were. It takes a tenth of the time under the hot lane's lock, which is [that leader's next limit](a-full-lane.md).
 
 Two tests of the simulator failed once writes were shorter. A leader whose link was full of small writes was set aside, because its neighbours did not count the packets' headers. They now do. And two seeds drained so many nodes that replacing a lost one would have given a zone a majority. The root rightly refused, and the checker now expects that.

@@ -24,3 +24,5 @@ The fixes of losses and double sales were timed together, at 28fa475b, in turn w
 The full on-sale's p99 was worse in two runs of three. The ranges overlap, the nodes' CPU for a request is the same (6.6 µs), and the load generator's own lag was higher in just those runs. So no cost is shown there, but none is ruled out.
 
 The gains were not looked for, and nothing was tuned. Each bug's entry has the costs that are its own, such as [the two more rounds of an import](jobs-that-are-remembered.md).
+
+The full on-sale was timed again at d9487505, in five runs of 12 s in turn with 0.5.0. Its hold p99 was 8.1 ms (7.2–8.8) against 7.7 (7.2–9.3), and its read p99 5.6 (4.4–7.6) against 5.6 (4.7–7.4). Both follow the load generator's own lag from run to run, so the difference above was noise.

@@ -66,6 +66,7 @@ type Options struct {
 	StartWithin time.Duration
 	// Quiet is how long a connection may owe a reply before the client holds back new work
 	// and looks for another leader. Keep it above the round trip. The default is 40 ms.
+	// A node that says that it is overloaded gets at least 200 ms.
 	Quiet time.Duration
 	// MaxPending bounds the calls that wait on one connection, and those that wait for a
 	// retry. Beyond it calls fail with ErrBusy, as they do sooner if their node is falling

@@ -19,4 +19,4 @@
 
 **What it costs.** A trial takes up a follower's link for at most 60 ms, and soon comes only once in 5.6 s. A leader that uses over half of what its neighbours' links can carry is not set aside for any lag, though it still gives way if it is stuck.
 
-**What is still open.** A node's syncs count as before, so disks that are full of writes can still set a sound node aside. The simulator's syncs do not slow down under load, so no test shows that.
+**What is still open.** Between distant zones [a trial shows nothing](f250-an-idle-cluster-refused-holds.md). A node's syncs count as before, so disks that are full of writes can still set a sound node aside. The simulator's syncs do not slow down under load, so no test shows that.

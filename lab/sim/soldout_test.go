@@ -195,3 +195,18 @@ func TestALoserIsToldAfterALastSecondPayment(t *testing.T) {
 		s.require(c.underWay == 0 && sums == fmt.Sprintf("[%d 0 %[1]d]", holds), "the pool ends as %s", sums)
 	})
 }
+
+// Were either to end a claim that is due, a sold-out pool's units would come back one by one.
+func TestNeitherAGlanceNorASweepEndsTheClaimsOfASoldOutPool(t *testing.T) {
+	t.Parallel()
+	onPatientStage(t, func(s *story) {
+		s.watchRowFrom("seat")
+		s.exchange("POOL.SET {b}pool 1")
+		s.exchange("POOL.TAKE {b}pool {b}old 1 PX 50")
+		s.exchange("POOL.TAKE {b}pool {b}loser 1")
+		before := s.writesSoFar()
+		s.pass(200 * ms)
+		s.exchange("POOL.GET {b}pool APPROX")
+		s.require(s.writesSoFar() == before, "the claim has been ended")
+	})
+}

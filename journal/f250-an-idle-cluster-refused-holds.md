@@ -15,4 +15,4 @@ An independent test found these within half an hour of [the pace](admitting-hold
 
 **The tests.** `fair.TestAValveDoesNotStayShutOnAnIdleNode` has 128 combinations of commit time, jitter, load and what came before. The others are `TestAValveRefusesNoHoldOfAnOrdinarySale`, `health.TestOnlyAClearlyBetterLinkAccusesALeaderThatSendsMuch` and `client.TestLargeValuesCountForManyParts`. The reproducers now have 0 of 20,000 refused, 0 of 3,000, a leader that leaves after 2.4 s, and 187 of 4,800.
 
-**What it costs.** The node shuts later, and a hundred clients sell about a quarter less in an overload. Where zones are more than about 20 ms apart, a trial cannot show that a link is full. A busy leader there can still be set aside, as in 0.5.0.
+**What it costs.** The node shuts later, and in an overload a hundred clients sold about 30% of what one does, where they had sold 42% on a quieter machine. Where zones are more than about 20 ms apart, a trial cannot show that a link is full. A busy leader there can still be set aside, as in 0.5.0.

@@ -311,7 +311,7 @@ func BenchmarkNoOverload(b *testing.B) {
 				}
 				for i := 0; i < len(faults) && m.change != nil; i++ {
 					faults[i].Change(m.change)
-					defer faults[i].Change(func(s *fault.State) { *s = fault.State{} })
+					defer func() { faults[i].Change(func(s *fault.State) { *s = fault.State{} }) }()
 				}
 				time.Sleep(m.lasting)
 			})

@@ -72,6 +72,14 @@ go run -C bench ./shop -tutti /path/to/tutti -clients rueidis-single,rueidis -ra
 
 At 12,000 offered, every old run had 354 to 583 errors. Five of the six new ones had none, and one had 1,032, whose words we did not record.
 
+Other clients were timed against release 0.5.0, so these figures include the deciding write's take and the pace of holds. Of 9,000 orders offered for 3 s, about 5,600 a second can win. The host was busy during the last new run.
+
+| | Won a second, 0.5.0 | Now | p99 in ms, 0.5.0 | Now |
+|---|---|---|---|---|
+| The Go client | 5,019; 5,618; 5,191 | 5,560; 5,538; 5,504 | 568; 54; 457 | 37; 35; 41 |
+| A pool of 512 connections | 4,366; 4,670; 4,571 | 4,975; 5,019; 4,780 | 1,678; 1,274; 1,478 | 822; 750; 1,119 |
+| ioredis | 3,832; 3,928; 3,569 | 5,572; 5,462; 4,177 | 1,773; 1,679; 2,168 | 401; 556; 1,015 |
+
 ## The gateway's cost
 
 **The aim was to halve it, and was missed.** With the lock gone, the gateway's locks are waited for about 15 ms in each second on two cores, and its profile is flat. System calls are a third of its time, and most of the rest is waiting for memory. No function of ours has over 5%.

@@ -91,4 +91,6 @@ Other clients were timed against release 0.5.0, so these figures include the dec
 | Huge pages for the gateway's heap, as a node has | Nothing: 19.2, 18.6 and 17.9 s. It was left out. |
 | Parsing a basket once, and not twice | Not built. Both together are under 2% of the gateway's time. |
 
+Single commands were timed only on a busy machine, by `BenchmarkGatewayCost` in turn with 0.5.0, five times for each of eight loads, with and without TLS. The medians of the gateway's CPU for a request were 0.99 to 1.06 times as much for writes, and 1.01 to 1.08 for reads. One build against itself gave single ratios of 0.87 to 1.11, so a few percent on reads is neither shown nor ruled out.
+
 What is left to gain is in the protocol. Each request is some 16 frames in four rounds, and each round wakes a reader and a writer for every node that it needs.

@@ -7,7 +7,7 @@ An "independent" check, review or audit was made by a language model that had no
 | Release 0.6.0 | |
 |---|---|
 | [admitting-holds](admitting-holds.md) | L88, L89 and K23: a node sets the pace of new holds by its own delay |
-| [F250 to F253](f250-an-idle-cluster-refused-holds.md) | that pace refused holds between distant zones, and beside large values |
+| [F250 to F253, F280](f250-an-idle-cluster-refused-holds.md) | that pace refused holds between distant zones, on erratic disks and beside large values |
 | [a-cheaper-seat-map](a-cheaper-seat-map.md) | what a subscriber costs an order, and why a part that is alone needs no position |
 | [a-full-lane](a-full-lane.md) | why an overloaded pool's leaders were set aside in turn, with their links half empty |
 | [packed-writes](packed-writes.md) | how a hot pool's leader sends under half the bytes, without a compressor |

@@ -22,7 +22,7 @@ Only a node knows how long its queue is. [All that it said](overload-among-many-
 **The node** (`base/fair/valve.go`, `throttle.go`) times the steps of requests across slots, from their arrival to their commit. That has its processors, its link, its followers and their disks in it, and nothing of any client. Every 40 ms it takes their geometric mean, or the length of a stall. Its target is twice the calm delay and 30 ms. Another 30 ms beyond that, if more steps have been coming or the delay goes on growing, it puts a *gap* in every reply. That is how far apart each client should begin the parts of new holds. A part counts once more for each kilobyte.
 
 - The rate begins at what the node has just been serving. It falls at once with a queue, and grows the faster the longer there has been none.
-- The calm delay is never less than the way to a typical neighbour and the quickest sync. Any delay becomes it that stays while nothing is held back, or while the load falls. Only a wait for the processors does not. [F250](f250-an-idle-cluster-refused-holds.md) has the reasons.
+- The calm delay is never less than the way to a typical neighbour and the quickest sync. Any delay becomes it that stays while nothing is held back, or while the load falls. Only a wait for the processors does not. Its own slowest recent sync is left out of every delay. [F250](f250-an-idle-cluster-refused-holds.md) has the reasons.
 - Each user gets the same rate, which its clients share equally. It is never less than half of what the largest other user writes, so one that floods, or ignores its gap, cannot have another's holds refused.
 
 **The client** (`client/holds.go`) has a hold wait until all its nodes are due, for up to 800 ms or half of its time. So a hiccup or a crowd only delays holds. Once one has waited in vain, that node's line is kept to 50 ms, and the rest are refused at once. Payments, releases and holds of other nodes pass. A hold that began before the gap is *recalled* to the line if it has marked nothing yet, and so is one that the cluster has given up.
@@ -31,7 +31,7 @@ The gap needs protocol 2 between a client and a node, and no cluster version. A 
 
 ## Results
 
-*Before* is the same code without this change and without [that for busy leaders](a08-overload-sets-nodes-aside.md). The machine was busy with other work. For the first three cases, old and new ran at the same time on neighbouring cores, four times.
+These are from before the fix of F280. *Before* is the same code without this change and without [that for busy leaders](a08-overload-sets-nodes-aside.md). The machine was busy with other work. For the first three cases, old and new ran at the same time on neighbouring cores, four times.
 
 | Five nodes on one core | Sold a second, before | Now | Holds unknown and payments failed, before | Now |
 |---|--:|--:|--:|--:|

@@ -72,8 +72,8 @@ func (n *Node) Behind() bool {
 // SinceFailover returns how long ago this node last took over an ensemble that had no leader. It takes no lock.
 func (n *Node) SinceFailover() time.Duration { return n.Now().Sub(n.core.ElectedAt()) }
 
-// LeastCommit returns about how long a write takes with no queue. It takes no lock.
-func (n *Node) LeastCommit() time.Duration { return n.core.LeastCommit() }
+// CommitTimes returns about how long a write takes with no queue, and how much a slow sync has lately added. It takes no lock.
+func (n *Node) CommitTimes() (least, hitch time.Duration) { return n.core.CommitTimes() }
 
 // Now reads the clock that kv.Request.StartBy is measured on.
 func (n *Node) Now() mono.Time { return n.clock.Now() }

@@ -15,8 +15,9 @@ import (
 //
 // Its loads and rates are for each second, and its times are on any one clock. The zero Valve is open.
 type Valve struct {
-	// Least, unless nil, returns what distance and the disks make a commit take at best. It must take no lock.
-	Least func() time.Duration
+	// Known, unless nil, returns what distance and the disks make a commit take at best, and how much more than that a sync has
+	// lately taken at worst. It must take no lock.
+	Known func() (least, hitch time.Duration)
 
 	// gaps is nil while it is open.
 	gaps atomic.Pointer[gaps]
@@ -170,8 +171,13 @@ func (v *Valve) review(now time.Duration) {
 	largest, _ := v.largest()
 	v.commits = commits{since: now, queued: v.underWay >= manySteps}
 	r.served, r.clients, r.steps = largest.load/2, largest.clients(), v.stepLoad
-	if v.Least != nil {
-		r.least = v.Least()
+	var hitch time.Duration
+	if v.Known != nil {
+		r.least, hitch = v.Known()
+	}
+	// An erratic disk is no queue. But a sync also seems slow to a node that is short of processors.
+	if r.delay > v.throttle.calm && v.crowding < 0.03 {
+		r.delay = max(r.delay-hitch, v.throttle.calm)
 	}
 	v.publish(now, v.throttle.steer(r))
 }

@@ -173,7 +173,9 @@ func TestAValveRefusesNoHoldOfAnOrdinarySale(t *testing.T) {
 		"the first sync is slow":    func(f *shopFloor) { stall(f, 200*milli) },
 		"the nearest zone is lost":  func(f *shopFloor) { f.pass(3 * time.Second); f.commit = 60 * milli },
 		"commits become far slower": func(f *shopFloor) { f.pass(3 * time.Second); f.commit = 200 * milli },
-		"it opens very far away":    func(f *shopFloor) { f.commit, f.Least = 200*milli, func() time.Duration { return 190 * milli } },
+		"it opens very far away": func(f *shopFloor) {
+			f.commit, f.Known = 200*milli, func() (least, hitch time.Duration) { return 190 * milli, 0 }
+		},
 		"a crowd comes at once": func(f *shopFloor) {
 			f.pass(3 * time.Second)
 			for _, c := range f.clients {
@@ -259,6 +261,29 @@ func TestAValveDoesNotStayShutOnAnIdleNode(t *testing.T) {
 							t.Errorf("%d are refused, and others wait for %v", refused, wait)
 						}
 					})
+				}
+			}
+		}
+	}
+}
+
+// Nothing commits during a slow sync, but its queue is gone after the next.
+func TestAValveTakesNoErraticDiskForAnOverload(t *testing.T) {
+	for _, stall := range []time.Duration{100 * milli, 150 * milli, 200 * milli} {
+		for _, between := range []time.Duration{30 * milli, 100 * milli, 400 * milli} {
+			f := newFloor(100_000, 3*milli)
+			f.Known = func() (least, hitch time.Duration) { return milli, stall }
+			f.add("", 1, 20)
+			f.pass(3 * time.Second)
+			f.add("", 1, 500)
+			for range 100 {
+				f.capacity = 0
+				f.pass(stall)
+				_, refused, _ := sumUp(f.clients)
+				f.capacity = 100
+				f.pass(5*milli + times(f.random.Float64(), between))
+				if _, more, wait := sumUp(f.clients); refused+more > 0 || wait > 100*milli {
+					t.Fatalf("stalls of %v, up to %v apart: %d are refused, and others wait for %v", stall, between, refused+more, wait)
 				}
 			}
 		}

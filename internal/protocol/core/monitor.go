@@ -37,8 +37,8 @@ type monitor struct {
 	standing health.Standing
 
 	stuck []*hosted
-	// leastCommit is a time.Duration.
-	leastCommit atomic.Int64
+	// These are the time.Durations of CommitTimes.
+	leastCommit, hitch atomic.Int64
 
 	// why is the last cause for which the node was set aside, and ailing is set while that is known to last.
 	why    string
@@ -106,7 +106,9 @@ func (m *monitor) endRound() {
 	m.judge.ForgetLag(func(id quorum.NodeID) bool { return c.env.Leases.Strained() || c.steward.repairing.Has(id) })
 	overran := m.judge.RoundOverran(now)
 	m.judge.EndRound(now, syncing, work)
-	m.leastCommit.Store(int64(m.judge.LeastCommit()))
+	least, hitch := m.judge.CommitTimes()
+	m.leastCommit.Store(int64(least))
+	m.hitch.Store(int64(hitch))
 	c.env.Pace.EndRound(overran || m.judge.Congested())
 	if m.judge.Congested() {
 		c.env.NoteCongestion()
@@ -310,5 +312,7 @@ func (c *Core) nameOf(id quorum.NodeID) string {
 // Queueing is health.Judge.Queueing.
 func (c *Core) Queueing() time.Duration { return c.monitor.judge.Queueing() }
 
-// LeastCommit is health.Judge.LeastCommit. Any goroutine may call it.
-func (c *Core) LeastCommit() time.Duration { return time.Duration(c.monitor.leastCommit.Load()) }
+// CommitTimes is health.Judge.CommitTimes. Any goroutine may call it.
+func (c *Core) CommitTimes() (least, hitch time.Duration) {
+	return time.Duration(c.monitor.leastCommit.Load()), time.Duration(c.monitor.hitch.Load())
+}

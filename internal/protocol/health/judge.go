@@ -74,6 +74,8 @@ type Judge struct {
 	congested                               bool
 	link                                    ownLink
 
+	slowestSyncs window
+
 	roundBegan mono.Time
 	syncs      mean // of this node's own, in the current round
 	work       uint64
@@ -226,14 +228,16 @@ const (
 // Synced takes in how long a sync of this node's disk took.
 func (j *Judge) Synced(took time.Duration) { j.syncs.add(took) }
 
-// LeastCommit returns about how long a write takes with no queue: the way to a typical neighbour and back, and a sync at its quickest.
-func (j *Judge) LeastCommit() time.Duration {
+// CommitTimes returns about how long a write takes with no queue: the way to a typical neighbour and back, and a sync at its quickest.
+// The hitch is how much longer the slowest sync in the window has taken.
+func (j *Judge) CommitTimes() (least, hitch time.Duration) {
+	hitch = max(time.Duration(slices.Max(j.slowestSyncs[:]))-j.quickestSync, 0)
 	return j.quickestSync + time.Duration(median(j.neighbours, func(n *neighbour) float64 {
 		if d := j.distances[j.fleet.ZoneOf(n.id)]; d != nil {
 			return float64(d.now)
 		}
 		return 0
-	}))
+	})), hitch
 }
 
 // SetHeat sets that figure, from the next round on.
@@ -266,7 +270,7 @@ func (j *Judge) EndRound(now mono.Time, syncing time.Duration, work uint64) {
 		// Until it ends, it is no sign that the disk has become quicker.
 		syncing = max(syncing, j.own.SyncTime)
 	}
-	if j.syncs.count > 0 {
+	if j.slowestSyncs.push(float64(max(j.syncs.most, syncing))); j.syncs.count > 0 {
 		j.quickestSync = min(cmp.Or(j.quickestSync, j.syncs.least), j.syncs.least)
 	}
 	j.own.SyncTime = j.syncs.takeOr(syncing)
@@ -419,15 +423,15 @@ func (j *Judge) Verdict() Verdict {
 
 // mean averages some durations.
 type mean struct {
-	count        int
-	total, least time.Duration
+	count              int
+	total, least, most time.Duration
 }
 
 func (m *mean) add(d time.Duration) {
 	if m.count == 0 || d < m.least {
 		m.least = d
 	}
-	m.count++
+	m.count, m.most = m.count+1, max(m.most, d)
 	m.total += d
 }
 

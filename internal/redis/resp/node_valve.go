@@ -12,7 +12,9 @@ import (
 // This file tells the node's fair.Valve of its writes.
 
 // Paced is a Backend that knows how long a write takes with no queue.
-type Paced interface{ LeastCommit() time.Duration }
+type Paced interface {
+	CommitTimes() (least, hitch time.Duration)
+}
 
 // gap is for mux.Reply.
 func (c *conn) gap() time.Duration {

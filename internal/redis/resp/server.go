@@ -144,7 +144,7 @@ func NewServer(c Config) *Server {
 	}
 	s.resources = budget.NewShared(c.Ledger, int(c.BufferBytes), min(maxTunnels, c.MaxConnections/4), c.Backend)
 	if backend, ok := c.Backend.(Paced); ok {
-		s.valve.Least = backend.LeastCommit
+		s.valve.Known = backend.CommitTimes
 	}
 	s.lobby = admit.NewLobby(c.Patience)
 	s.turnstiles.Init(c.Ledger)

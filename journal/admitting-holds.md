@@ -52,7 +52,7 @@ For the hot pool, each node's link carried 6 MB a second, and 1,500 orders a sec
 | Four gateways with one connection each, before | 1,004; 995; 1,002 | 67; 66; 67 | 50; 110; 76 | 0 |
 | Now | 1,046; 993; 1,054 | 79; 93; 90 | 0 | 0 |
 
-No hold is turned away from 500 a second at a freeze, at a stall of all disks for 200 ms, or when commits suddenly take 60, 110 or 200 ms. Pipelined single writes made 93,000 to 97,000 a second on a quiet machine, against 68,000 to 95,000.
+No hold is turned away from 500 a second at a freeze, at a stall of all disks for 200 ms, or when distance suddenly makes commits take 60 or 110 ms. When all syncs suddenly take 100 ms, the final code turns away 7 to 23% of an eight-second sale in about half of the runs, where the earlier code turned away none. Pipelined single writes made 93,000 to 97,000 a second on a quiet machine, against 68,000 to 95,000.
 
 ## What each part gains
 

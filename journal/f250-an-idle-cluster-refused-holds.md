@@ -16,6 +16,8 @@ An independent test found these within half an hour of [the pace](admitting-hold
 
 For F280 we first tried counting only a queue that had stood for 250 ms. Two slow syncs in a row still passed for one, and in a true overload the model's writes took three times as long.
 
+**What is still open.** When every disk becomes slow at once, a node can shut for a few seconds before it has learnt that. `BenchmarkNoOverload/syncs-of-100ms` shows it in about half of its runs. Three changes to how the slow sync counts did not end that.
+
 **The tests.** `fair.TestAValveDoesNotStayShutOnAnIdleNode` has 128 combinations of commit time, jitter, load and what came before. The others are `TestAValveRefusesNoHoldOfAnOrdinarySale`, `TestAValveTakesNoErraticDiskForAnOverload`, `health.TestOnlyAClearlyBetterLinkAccusesALeaderThatSendsMuch` and `client.TestLargeValuesCountForManyParts`. The reproducers now have 0 of 20,000 refused, 0 of 3,000, a leader that leaves after 2.4 s, 187 of 4,800, and none in six runs with erratic disks.
 
 **What it costs.** The node shuts later, and in an overload a hundred clients sold about 30% of what one does, where they had sold 42% on a quieter machine. A disk that is full of writes now shows only once commits take well over its slowest sync. Where syncs are erratic, a full link's queue is longer by as much. In one run of the hot pool after that fix, other shows sold 75 and 71 of 100, and one payment timed out. Where zones are more than about 20 ms apart, a trial cannot show that a link is full. A busy leader there can still be set aside, as in 0.5.0.

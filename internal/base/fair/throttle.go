@@ -59,6 +59,8 @@ type reading struct {
 	now, passed time.Duration
 	// delay is zero if nothing has committed, and nothing stalls. Least is what distance and the disks take at best.
 	delay, least time.Duration
+	// hitch is how much of a delay an erratic disk can explain. That is no queue.
+	hitch time.Duration
 	// So many steps have begun, and queued is set if many were under way at once.
 	begun  int
 	queued bool
@@ -103,11 +105,11 @@ func (t *throttle) steer(r reading) float64 {
 	}
 	t.calm = max(t.calm, r.least)
 	r.delay, r.served = cmp.Or(r.delay, t.calm), max(r.served, leastServed)
-	queue := t.queue(r.delay)
+	queue := t.queue(r.delay - r.hitch)
 	mostCalm := max(t.calm, r.least+starvedCalm)
 	switch t.note(r, queue); {
 	case t.rate == 0:
-		t.watch(r, queue)
+		t.watch(r)
 	case t.isInVain(r), t.ratchets(r):
 		t.rate = 0
 	default:
@@ -128,11 +130,15 @@ func (t *throttle) note(r reading, queue float64) {
 	if queue <= 1 {
 		t.withinAt = r.now
 	}
-	if queue <= 0.5 {
+	if queue > 0.5 {
+		t.queuedAt = r.now
+	}
+	// A rise goes by the whole delay, so that disks which are always slow come to count as calm.
+	if t.queue(r.delay) <= 0.5 {
 		t.rise = rise{stretch: stretch{since: r.now}, lull: stretch{since: r.now}}
 		return
 	}
-	t.queuedAt, t.rise.begun = r.now, t.rise.begun+r.begun
+	t.rise.begun += r.begun
 	if t.rise.add(r.delay); r.now-t.rise.since <= min(max(2*t.rise.plateau, settlesWithin), 2*settlesWithin) || t.rise.readings == 1 {
 		t.rise.plateau = t.rise.worst
 	}
@@ -148,17 +154,18 @@ func (t *throttle) follow(r reading) {
 }
 
 // watch is for an open valve. It shuts only for a long queue that more steps have brought, or that goes on growing.
-func (t *throttle) watch(r reading, queue float64) {
+// A commit can wait for two syncs.
+func (t *throttle) watch(r reading) {
 	lasted := r.now - t.rise.since
 	isSurge := float64(t.rise.begun) > 1.5*t.usual*lasted.Seconds()+manySteps
 	switch {
-	case r.delay > t.target()+slack && r.queued && (isSurge || r.delay > t.rise.plateau*3/2):
+	case r.delay-2*r.hitch > t.target()+slack && r.queued && (isSurge || r.delay > t.rise.plateau*3/2):
 		t.rate, t.isBlip, t.shutAt = 2*r.served, t.shutAt == 0 || r.now-t.shutAt > 2*reopenAfter, r.now
 		t.withinAt, t.rise.busiest, t.rise.lull = r.now, max(t.usual, r.steps), stretch{since: r.now}
 		t.term = term{stretch: stretch{since: r.now}}
 	case lasted > settledAfter && r.delay <= t.rise.plateau*5/4:
 		t.calm = t.rise.mean()
-	case queue <= 0.5:
+	case t.rise.readings == 0:
 		t.follow(r)
 		t.usual += (float64(r.begun)/r.passed.Seconds() - t.usual) * (1 - fade(r.passed, time.Second))
 	}

@@ -171,13 +171,11 @@ func (v *Valve) review(now time.Duration) {
 	largest, _ := v.largest()
 	v.commits = commits{since: now, queued: v.underWay >= manySteps}
 	r.served, r.clients, r.steps = largest.load/2, largest.clients(), v.stepLoad
-	var hitch time.Duration
 	if v.Known != nil {
-		r.least, hitch = v.Known()
+		r.least, r.hitch = v.Known()
 	}
-	// An erratic disk is no queue. But a sync also seems slow to a node that is short of processors.
-	if r.delay > v.throttle.calm && v.crowding < 0.03 {
-		r.delay = max(r.delay-hitch, v.throttle.calm)
+	if v.crowding >= 0.03 {
+		r.hitch = 0 // Any sync seems slow to a node that is short of processors.
 	}
 	v.publish(now, v.throttle.steer(r))
 }

@@ -30,6 +30,8 @@ type Queue struct {
 	Departures uint64
 	// Parts yields the entries of the ensemble's undecided parts. A new leader may not have found them all yet.
 	Parts iter.Seq[table.Entry]
+	// searched counts those that pool.redate has gone through, and not yet paid for.
+	searched int
 
 	places map[waiterID]*waiter
 	lines  map[string]*line

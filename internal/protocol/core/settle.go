@@ -104,6 +104,9 @@ func (s settler) passOn(m participant.Message, leader quorum.NodeID) {
 // acknowledgements that follow them. So after a burst, homes that are in use give them one part in so many of the time. The rest ask again.
 const asksShare, asksBurst = 8, 20 * time.Millisecond
 
+// longestAsk is the most that one is charged. Any longer time was a pause of the node.
+const longestAsk = time.Millisecond
+
 func (s settler) receive(m participant.Message) {
 	id := s.ensembleOf(&m)
 	rec := s.Meta().Ensemble(id)
@@ -122,7 +125,7 @@ func (s settler) receive(m participant.Message) {
 		if s.asksPaidAt = max(s.asksPaidAt, began); s.asksPaidAt.Sub(began) > asksShare*asksBurst {
 			return
 		}
-		defer func() { s.asksPaidAt = s.asksPaidAt.Add(asksShare * s.env.Clock().Sub(began)) }()
+		defer func() { s.asksPaidAt = s.asksPaidAt.Add(asksShare * min(s.env.Clock().Sub(began), longestAsk)) }()
 	}
 	lane := s.LaneOf(id)
 	lane.submit(id, &kv.Request{Op: &m, Slot: m.Slot(), Pass: kv.Pass{Early: true}, Finish: func(outcome kv.Outcome, _ quorum.NodeID) {

@@ -33,3 +33,17 @@ func TestAHomeThatIsInUseAnswersOnlySomeOfAFloodOfQuestions(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseDuringOneAnswerDoesNotKeepAHomeFromTheNext(t *testing.T) {
+	f := newBenchFleet(t, 1)
+	home := f.nodes[slices.IndexFunc(f.nodes, func(n *benchNode) bool { return n.peer(0).Leads() })]
+	home.LaneOf(0).Submit(Submission{Request: &kv.Request{Op: ticketOpening{}, Finish: func(kv.Outcome, quorum.NodeID) {}}})
+	from, before := home.cfg.Self%benchNodes+1, home.peer(0).Mark.Seq
+	ask := participant.Message{Kind: participant.Ask, From: from}
+	for _, f.slowness = range []time.Duration{30 * time.Millisecond, 0} {
+		must(t, home.receive(from, ask.Append([]byte{tagSettle})))
+	}
+	if answered := home.peer(0).Mark.Seq - before; answered != 2 {
+		t.Errorf("it has answered %d of 2 questions", answered)
+	}
+}

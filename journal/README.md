@@ -228,6 +228,7 @@ An "independent" check, review or audit was made by a language model that had no
 
 | At scale | |
 |---|---|
+| [runs/release-0.6.0](runs/release-0.6.0.md) | every run of 0.6.0 beside 0.5.0 |
 | [runs/release-0.5.0](runs/release-0.5.0.md) | every run of 0.5.0 beside 0.4.0 |
 | [runs/older-releases](runs/older-releases.md) | figures of 0.3.0: beside Valkey, the shared morning, floods and storms |
 | [runs/performance](runs/performance.md), [runs/scale](runs/scale.md), [runs/rehearsal](runs/rehearsal.md) | the full results before 0.2.0: beside etcd and Redis, on 1,000 nodes, and on 200 machines |

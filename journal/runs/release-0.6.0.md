@@ -15,6 +15,8 @@ The releases took turns on a quiet machine with 32 cores, 0.5.0 (b7d1bb33) first
 
 The new code is 4a857afc for rueidis at its defaults, and efad2555 for one connection. Times are in ms.
 
+In run 2 of 0.6.0 at its defaults, with keys of their own, the hottest show's p99 rose from 14.2 to 28.3 ms at its sell-out. In the other eleven such sales it fell.
+
 0.6.0 had no error, and left nothing unanswered. In the arena at 12,000 with the pool's tag, 0.5.0 left 3,781 requests unanswered in run 2, and had 21 errors in run 3. On one connection it had 1,396, 6 and 3 errors at 12,000 with keys of their own, 5, 2 and 2 with the tag, and one at 3,000.
 
 ```

@@ -81,7 +81,7 @@ Each pair of columns is the worse of two runs, from a third of its winning holds
 | Waiting for earlier replies | 0 | 0 | 4.1 | **741** | **71** | **2,607** | **1,319** | **3,857** |
 | **The whole order** | **25** | **96** | **45** | **975** | **161** | **3,050** | **1,432** | **4,510** |
 | Times the limit | | | 1.8 | 10 | 6.4 | 32 | 57 | 47 |
-| The whole order with 0.5.0 | | | 336 | 12,767 | 180 | 15,042 | 4,666 | 13,972 |
+| The whole order with 0.5.0, at its worst | | | 336 | 12,767 | 180 | 15,042 | 4,666 | 13,972 |
 
 | At 20,000 a second | Half of the machines | 90% | The last |
 |---|--:|--:|--:|
@@ -100,7 +100,7 @@ The median node was idle for 47% of the time, and the median gateway for 44%. Th
 
 ## What stands in the way
 
-1. **One pool has one lane, which is one core.** A hot leader made 11,000 to 16,000 writes a second, with 1.3 of its four cores in use and its link far from full. The full job needs about 14,000 requests a second there. Lending a pool's quantity to other ensembles would lift that, and is a feature.
+1. **One pool has one lane, which is one core.** A hot leader made 11,000 to 16,000 writes a second, with 1.3 of its four cores in use and its link far from full. The full job needs about 11,000 deciding writes a second there, and an open before each. Lending a pool's quantity to other ensembles would lift that, and is a feature.
 2. **Past that limit, orders fall back to marking the pool, and so cost it twice the writes.** The profile at 20,000 has prepares and applies at the hot leader. We think that marks which last over 300 ms make watched orders need positions, and so give up their late parts. The run without a seat map agrees with that, but we did not count them. The same would explain F283.
 3. **A connection answers in order.** A hold that waits for the hot leader, or for its pace, holds up the other shows' replies. That is nine tenths of the typical order at 20,000.
 

@@ -329,8 +329,13 @@ func (ps Pools) Recount(old, e table.Entry) {
 		}
 	}
 	countAll(e, +1) // This comes first, so that a pool is not left without claims in between.
-	if countAll(old, -1); p.markedDue != 0 && p.markedDue <= ps.Present() && old.IsMark() && !e.IsMark() {
-		p.redate(old.Key)
+	countAll(old, -1)
+	if q := ps.basis.Queue; q != nil && old.IsMark() && !e.IsMark() {
+		// Any key that is settled pays for the search of a few parts. A backlog would otherwise take the square of its length.
+		const partsEach = 8
+		if q.searched = max(q.searched-partsEach, 0); q.searched == 0 && p.markedDue != 0 && p.markedDue <= ps.Present() {
+			p.redate(old.Key)
+		}
 	}
 	p.save()
 }
@@ -346,17 +351,9 @@ func soonest(m table.Mark) table.Entry {
 // redate works markedDue out afresh, when a key has been settled. That time outlives the claim that set it for as long as marks overlap,
 // and once it has passed, no taker can be refused. It stays as it is unless all the marked claims are found.
 func (p *pool) redate(settled []byte) {
-	// Each settlement pays for the search of a few parts. A backlog would otherwise take the square of its length to settle.
-	const partsEach = 8
-	q := p.tx.basis.Queue
-	if q == nil {
-		return
-	} else if q.searched = max(q.searched-partsEach, 0); q.searched > 0 {
-		return
-	}
 	found, seen := pool{tx: p.tx, key: p.key}, map[string]bool{string(settled): true}
-	for part := range q.Parts {
-		q.searched++
+	for part := range p.tx.basis.Queue.Parts {
+		p.tx.basis.Queue.searched++
 		for key := range table.KeysOfPart(part) {
 			if e := found.tx.loadUntimed(key); e.IsMark() && !seen[string(key)] {
 				seen[string(key)], e = true, soonest(table.ReadMark(e))

@@ -318,7 +318,7 @@ func retry(ctx context.Context, try func() error) error {
 		if err == nil || rpc.Refused(err) {
 			return err
 		}
-		if last == nil || ctx.Err() == nil {
+		if last == nil || ctx.Err() == nil && err.Error() != errLapsed.Error() { // A request lapses just before ctx ends.
 			last = err
 		}
 		if !wait.For(ctx, retryEvery) {

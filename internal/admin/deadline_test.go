@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -73,5 +74,22 @@ func TestAVerdictLapsesOnItsWayToTheHome(t *testing.T) {
 	q := &orphanSearch{ensembles: 1, leaders: map[quorum.EnsembleID]*meta.Node{0: {PeerAddr: home.HTTP()}}}
 	if err := s.deliverVerdict(t.Context(), q, participant.Verdict{Apply: true}); err == nil || err.Error() != errLapsed.Error() {
 		t.Errorf("a verdict that is an hour late gives %v", err)
+	}
+}
+
+func TestALastTryThatLapsesDoesNotHideWhyTheOthersFailed(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	cause := errors.New("some ensembles have not answered")
+	failures := []error{cause, errors.New(errLapsed.Error()), context.Canceled}
+	err := retry(ctx, func() error {
+		failure := failures[0]
+		if failures = failures[1:]; len(failures) == 0 {
+			cancel()
+		}
+		return failure
+	})
+	if err != cause {
+		t.Errorf("it reports %v", err)
 	}
 }

@@ -10,6 +10,7 @@ An "independent" check, review or audit was made by a language model that had no
 | [F281](f281-a-pause-was-charged-to-questions.md) | a pause made a busy home ignore overdue parts |
 | [F282, F290](f282-a-backlog-took-its-square.md) | a backlog of marked claims took the square of its length to settle |
 | [F291](f291-a-lapse-hid-the-cause.md) | a command's last try hid why it had failed |
+| [F292](f292-a-pipelines-end-seemed-alone.md) | the last request of a pipeline seemed to be alone |
 | [admitting-holds](admitting-holds.md) | L88, L89 and K23: a node sets the pace of new holds by its own delay |
 | [F250 to F253, F280](f250-an-idle-cluster-refused-holds.md) | that pace refused holds between distant zones, on erratic disks and beside large values |
 | [a-cheaper-seat-map](a-cheaper-seat-map.md) | what a subscriber costs an order, and why a part that is alone needs no position |

@@ -63,3 +63,13 @@ func TestOnlyAnMgetOrScanThatIsAloneAndMayBePhpredissEndsItsConnectionWhenItFail
 	}
 	call(t, g).script("mget " + long + " => REFUSED...\nMGET => ERR wrong number...\nPING => PONG")
 }
+
+func TestAPipelinesLastRequestIsNotAloneThoughItsEndComesLater(t *testing.T) {
+	_, g, _ := setUp(t)
+	c := call(t, g)
+	c.Write([]byte("*3\r\n$3\r\nSET\r\n$1\r\na\r\n$1\r\n1\r\n*2\r\n$4\r\nMGET\r\n$2000\r\n"))
+	c.expect("OK")
+	c.Write([]byte(strings.Repeat("k", 2000) + "\r\n"))
+	c.expect("REFUSED...")
+	c.script("PING => PONG\nSCAN 0 COUNT 0 => closed")
+}

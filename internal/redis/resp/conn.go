@@ -123,6 +123,8 @@ type session struct {
 type lasting struct {
 	// greeted is set on a node once TUTTI.HELLO has succeeded, so that the caller is a gateway or a Go client of this cluster.
 	greeted bool
+	// hasMore is set if another request had begun to come with the last that were parsed.
+	hasMore bool
 	// takesGaps is set if its protocol has them.
 	takesGaps bool
 	// wantsFrames is set from TUTTI.FRAMES to the end of its batch.

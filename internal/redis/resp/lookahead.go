@@ -128,11 +128,12 @@ func (c *conn) parseAhead(a *lookahead, input []byte) (size int, err *wire.Error
 		size, err = c.parseCommands(a, input)
 	}
 	if len(a.requests) > 0 && len(input) == len(c.input) && c.forwarder != nil && c.signs.silent() {
-		if c.quitting = !c.noteRequests(a.requests, size == len(input)); c.quitting {
+		if c.quitting = !c.noteRequests(a.requests, size == len(input) && !c.hasMore); c.quitting {
 			a.reset()
 		}
 	}
 	if len(a.requests) > 0 {
+		c.hasMore = size < len(input)
 		c.profile.sampling.pass(c, a.requests)
 		c.executor.prepare(a)
 	}
